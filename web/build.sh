@@ -18,5 +18,6 @@ install_node_packages
 cd web
 cp ../LICENSE .
 node_modules/.bin/tsx scripts/build-package.ts
+node_modules/.bin/tsx scripts/build-renderer.ts
 node_modules/.bin/tsc --project tsconfig.package.json
 node_modules/.bin/tsx scripts/build-site.ts

@@ -1,80 +1,43 @@
-// The open guide. Closing it removes its content from the document, so neither Forward nor Back can show it again.
+// The content of the open guide.
 
-import type { LookupResult } from "../src/browser.js";
-import { isolateValues } from "./content/direction.js";
-import { selectTableLayouts } from "./content/table.js";
-import { renderText } from "./content/text.js";
+import type { RenderableRecord, renderRecord } from "../src/renderer/index.js";
+import { renderTitle } from "../src/renderer/title.js";
 import { getElement } from "./dom.js";
-import { closeLinkDialog } from "./link-dialog.js";
-import { formatMessage } from "./localization.js";
-import { blockPointer } from "./pointer.js";
+import { closeLinkDialog, openLinkDialog } from "./link-dialog.js";
+import { translation } from "./localization.js";
 
-const guide = getElement("guide");
-const downloadLink = getElement<HTMLAnchorElement>("guide-download");
-let focusBeforeGuide: Element | null = null;
-let scrollYBeforeGuide = 0;
-let viewportWidth = innerWidth;
-
-export function showGuide(key: string, record: LookupResult & { status: "found" }): void {
-  const text = decodeText(record.value);
-  getElement("guide-title").textContent = record.title || key;
-  isolateValues(getElement("guide-title"));
-  getElement("guide-verification").textContent = formatMessage("verified", { version: record.version });
-  getElement("guide-key").textContent = key;
-  isolateValues(getElement("guide-key"));
-  getElement("guide-text").replaceChildren(text === undefined ? "" : renderText(text));
-  getElement("guide-binary").hidden = text !== undefined;
-  if (text === undefined) {
-    downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
-  }
-  focusBeforeGuide = document.activeElement;
-  scrollYBeforeGuide = scrollY;
-  switchView(true);
-  selectTableLayouts(guide);
-  getElement("guide-title").focus();
-  scrollTo(0, 0);
-  if (history.state === null) history.pushState("guide", "");
+export interface Guide {
+  key: string;
+  record: RenderableRecord & { value: Uint8Array<ArrayBuffer> };
+  /** Says where the record came from. */
+  notice: string;
 }
 
-export function clearGuide(): void {
-  if (guide.hidden) return;
+/** The page's title is `h1` and the guide's is `h2`. */
+const HEADING_LEVEL = 3;
+
+const downloadLink = getElement<HTMLAnchorElement>("guide-download");
+
+/** The guide's element must be displayed, because the layout of a table depends on its width. */
+export function drawGuide(
+  { key, record, notice }: Guide,
+  render: typeof renderRecord,
+  onKeyLink: (key: string) => void,
+): void {
+  if (record.title) renderTitle(getElement("guide-title"), record.title, record.language);
+  else renderTitle(getElement("guide-title"), key);
+  getElement("guide-verification").textContent = notice;
+  renderTitle(getElement("guide-key"), key);
+  const options = { onExternalLink: openLinkDialog, onKeyLink, headingLevel: HEADING_LEVEL, messages: translation };
+  const isText = render(getElement("guide-text"), record, options);
+  getElement("guide-binary").hidden = isText;
+  if (!isText) downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
+}
+
+export function eraseGuide(): void {
   closeLinkDialog();
   for (const id of ["guide-title", "guide-verification", "guide-key", "guide-text"]) getElement(id).replaceChildren();
+  getElement("guide-title").removeAttribute("lang");
   URL.revokeObjectURL(downloadLink.href);
   downloadLink.href = "./";
-  switchView(false);
-  if (focusBeforeGuide instanceof HTMLElement) focusBeforeGuide.focus({ preventScroll: true });
-  scrollTo(0, scrollYBeforeGuide);
-  focusBeforeGuide = null;
 }
-
-function switchView(isGuideVisible: boolean): void {
-  guide.hidden = !isGuideVisible;
-  getElement("search-view").hidden = isGuideVisible;
-  blockPointer();
-}
-
-function decodeText(bytes: Uint8Array): string | undefined {
-  try {
-    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
-  } catch {
-    return undefined;
-  }
-}
-
-for (const button of guide.querySelectorAll(".back")) {
-  button.addEventListener("click", () => {
-    // A second activation must not leave the page.
-    if (guide.hidden) return;
-    clearGuide();
-    history.back();
-  });
-}
-// The browser would restore the position that the guide had when its history entry was added.
-history.scrollRestoration = "manual";
-addEventListener("popstate", clearGuide);
-addEventListener("resize", () => {
-  // A phone's toolbar changes the height during scrolling.
-  if (innerWidth !== viewportWidth) selectTableLayouts(guide);
-  viewportWidth = innerWidth;
-});

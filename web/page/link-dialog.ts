@@ -1,45 +1,25 @@
-// Links in guides. Browsers resolve and connect to the hosts of anchors speculatively, which would reveal the guide,
-// so a link's URL enters the document only when the reader activates it and sees the warning.
+// The warning before an external link. Browsers resolve and connect to the hosts of anchors speculatively, which would
+// reveal the guide, so a URL becomes an `href` only when the reader activates its link and sees the warning.
 
-import { createElement, getElement } from "./dom.js";
+import { getElement } from "./dom.js";
 import { blockPointer } from "./pointer.js";
-
-const ALLOWED_PROTOCOLS = ["https:", "http:", "mailto:", "tel:"];
 
 const dialog = getElement<HTMLDialogElement>("link-dialog");
 const openLink = getElement<HTMLAnchorElement>("link-open");
 
-/** Returns `undefined` unless `destination` is an absolute URL with an allowed protocol. */
-export function createLink(destination: string, children: Iterable<Node | string>): HTMLAnchorElement | undefined {
-  const url = parseLinkUrl(destination);
-  if (!url) return undefined;
-  const link = createElement("a", { href: "./" }, children);
-  link.setAttribute("aria-haspopup", "dialog");
-  link.addEventListener("click", (event) => {
-    event.preventDefault();
-    getElement("link-url").textContent = openLink.href = url.href;
-    for (const text of dialog.querySelectorAll<HTMLElement>("[data-protocol]")) {
-      text.hidden = (text.dataset.protocol === "tel") !== (url.protocol === "tel:");
-    }
-    blockPointer();
-    dialog.showModal();
-  });
-  return link;
+export function openLinkDialog(url: URL): void {
+  getElement("link-url").textContent = openLink.href = url.href;
+  for (const text of dialog.querySelectorAll<HTMLElement>("[data-protocol]")) {
+    text.hidden = (text.dataset.protocol === "tel") !== (url.protocol === "tel:");
+  }
+  blockPointer();
+  dialog.showModal();
 }
 
 export function closeLinkDialog(): void {
   dialog.close();
   openLink.href = "./";
   getElement("link-url").replaceChildren();
-}
-
-export function parseLinkUrl(text: string): URL | undefined {
-  try {
-    const url = new URL(text);
-    return ALLOWED_PROTOCOLS.includes(url.protocol) ? url : undefined;
-  } catch {
-    return undefined;
-  }
 }
 
 getElement("link-cancel").addEventListener("click", closeLinkDialog);

@@ -1,5 +1,7 @@
 // The interface text, in the owner's translation that best matches the browser's languages.
 
+import { expandTag, getLanguageDirection } from "../src/renderer/language.js";
+import type { RendererMessages } from "../src/renderer/options.js";
 import { readMetaJson } from "./dom.js";
 import ENGLISH_MESSAGES from "./messages.json" with { type: "json" };
 
@@ -7,14 +9,13 @@ export type MessageName = keyof typeof ENGLISH_MESSAGES;
 
 /** A template, or one for each plural category of its `count` parameter. */
 type Message = string | (Partial<Record<Intl.LDMLPluralRule, string>> & { other: string });
-type Translation = Partial<Record<MessageName, Message>> & { title?: string };
+type Translation = Partial<Record<MessageName, Message>> & Partial<RendererMessages> & { title?: string };
 
 const DEFAULT_LANGUAGE = "en";
-const RIGHT_TO_LEFT_SCRIPTS = ["Adlm", "Arab", "Hebr", "Nkoo", "Rohg", "Syrc", "Thaa"];
 
 const translations = readMetaJson<Record<string, Translation>>("translations");
 const language = selectLanguage(navigator.languages, [DEFAULT_LANGUAGE, ...Object.keys(translations).sort()]);
-const translation = translations[language] ?? {};
+export const translation: Translation = translations[language] ?? {};
 
 /** Prefers an exact match of the first possible preference, and then another region with the same script. */
 function selectLanguage(preferredTags: readonly string[], availableTags: string[]): string {
@@ -28,15 +29,6 @@ function selectLanguage(preferredTags: readonly string[], availableTags: string[
     if (match) return match;
   }
   return DEFAULT_LANGUAGE;
-}
-
-/** Adds the likely script and region. Returns `undefined` for a malformed tag. */
-function expandTag(tag: string): Intl.Locale | undefined {
-  try {
-    return new Intl.Locale(tag).maximize();
-  } catch {
-    return undefined;
-  }
 }
 
 export function formatMessage(name: MessageName, parameters: Record<string, string | number | bigint> = {}): string {
@@ -53,7 +45,7 @@ export function formatByteCount(byteCount: number): string {
 
 /** Translates the static text, and sets the document's language and direction. */
 export function translateDocument(): void {
-  const direction = RIGHT_TO_LEFT_SCRIPTS.includes(expandTag(language)?.script ?? "") ? "rtl" : "ltr";
+  const direction = getLanguageDirection(language) ?? "ltr";
   Object.assign(document.documentElement, { lang: language, dir: direction });
   for (const element of document.querySelectorAll<HTMLElement>("[data-message]")) {
     const name = element.dataset.message as MessageName;

@@ -3,7 +3,8 @@
 import { type Client, type ClientConfig, createClient, type OperationOptions } from "../src/browser.js";
 import { getElement, readMetaJson } from "./dom.js";
 import { describeError } from "./errors.js";
-import { clearGuide, showGuide } from "./guide-view.js";
+import { closeGuides, showGuide, showPendingGuide } from "./guide-history.js";
+import { drawGuide } from "./guide-view.js";
 import { formatMessage } from "./localization.js";
 import { describeResults, showHits } from "./results-view.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
@@ -13,6 +14,8 @@ const DECODING_ALLOWANCE_MS = 100;
 
 const config = readMetaJson<ClientConfig>("config");
 const pendingClient = createClient(config, { wasmUrl: getElement<HTMLLinkElement>("module").href });
+/** Every visit loads it at the same moment, so its request reveals nothing about a guide. */
+const pendingRenderer = import("../src/renderer/index.js");
 
 interface Action {
   kind: "searching" | "opening";
@@ -72,14 +75,24 @@ function openHit(key: string): Promise<void> {
 function openGuide(key: string, absenceMessage: "notFound" | "removedGuide" = "notFound"): Promise<void> {
   return runAction(
     { kind: "opening", text: key },
-    (client, options) => client.get(key, options),
-    (result) => {
+    (client, options) => Promise.all([client.get(key, options), pendingRenderer]),
+    ([result, { renderRecord }]) => {
       if (result.status !== "found")
         return showMessage("status", formatMessage(absenceMessage, { version: result.version }));
       showMessage("status", resultsDescription);
-      showGuide(key, result);
+      const notice = formatMessage("verified", { version: result.version });
+      showGuide(() => drawGuide({ key, record: result, notice }, renderRecord, followKeyLink));
     },
   );
+}
+
+/** If the reader goes back, the lookup still runs to its end, and its outcome is not shown. */
+function followKeyLink(key: string): void {
+  showPendingGuide(() => {
+    currentAction = undefined;
+    showMessage("status", resultsDescription);
+  });
+  void openGuide(key);
 }
 
 function connectForm(formId: string, inputId: string, action: (text: string) => Promise<void>): void {
@@ -98,7 +111,7 @@ function connectForm(formId: string, inputId: string, action: (text: string) => 
 /** The browser may keep the document in its back/forward cache, for the device's next user. */
 function clearPage(): void {
   currentAction = undefined;
-  clearGuide();
+  closeGuides();
   clearResults();
   showMessage("status", "");
   for (const form of document.forms) form.reset();
@@ -116,6 +129,5 @@ addEventListener("beforeinput", (event) => {
 const operatorNames = config.operators.map((operator) => operator.name).join(", ");
 getElement("operators").textContent = formatMessage("operators", { names: operatorNames });
 // On load, because a request on focus or on a keystroke would show operators how long the term took to type.
-pendingClient
-  .then((client) => (currentAction ? undefined : client.prepare("search")))
-  .catch(() => showMessage("alert", formatMessage("errorStart")));
+const pendingPreparation = pendingClient.then((client) => (currentAction ? undefined : client.prepare("search")));
+Promise.all([pendingPreparation, pendingRenderer]).catch(() => showMessage("alert", formatMessage("errorStart")));

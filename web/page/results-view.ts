@@ -1,8 +1,9 @@
 // The list of search results.
 
 import type { SearchHit, SearchResults } from "../src/browser.js";
-import { isolateValues } from "./content/direction.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement } from "../src/renderer/elements.js";
+import { renderTitle } from "../src/renderer/title.js";
+import { getElement } from "./dom.js";
 import { formatMessage } from "./localization.js";
 import { blockPointer } from "./pointer.js";
 
@@ -33,7 +34,7 @@ export function showHits(hits: SearchHit[], openGuide: (key: string) => void): v
       button.append(createElement("span", { className: "ordinal" }, [formatMessage("equalTitle", parameters)]));
     }
     button.append(createElement("span", { className: "key" }, [hit.key]));
-    for (const line of button.children) isolateValues(line);
+    for (const line of button.querySelectorAll("span")) renderTitle(line, line.textContent);
     return createElement("li", {}, [button]);
   });
   getElement("hits").replaceChildren(...items);

@@ -3,12 +3,19 @@
 import { createHash } from "node:crypto";
 import { copyFile, readdir, readFile, writeFile } from "node:fs/promises";
 import { gzipSync } from "node:zlib";
-import { type BuildOptions, build } from "esbuild";
+import { type BuildOptions, build, type Plugin } from "esbuild";
 import messages from "../page/messages.json" with { type: "json" };
+import rendererMessages from "../src/renderer/messages.json" with { type: "json" };
 import { BROWSER_TARGETS } from "./browser-targets.js";
 
 const OUTPUT_DIRECTORY = "dist/site";
 const COMMON_OPTIONS: BuildOptions = { bundle: true, minify: true, target: BROWSER_TARGETS };
+/** The page loads the package's build of the renderer as a module of its own. */
+const EXTERNAL_RENDERER_PLUGIN: Plugin = {
+  name: "external-renderer",
+  setup: ({ onResolve }) =>
+    onResolve({ filter: /\/renderer\/index\.js$/ }, () => ({ path: "./renderer.js", external: true })),
+};
 
 async function buildHtml(): Promise<string> {
   const { outputFiles } = await build({ ...COMMON_OPTIONS, entryPoints: ["page/inline.ts"], write: false });
@@ -26,18 +33,20 @@ async function buildHtml(): Promise<string> {
 
 await build({
   ...COMMON_OPTIONS,
-  entryPoints: ["page/main.ts", "page/style.css", "page/icon.svg"],
+  entryPoints: ["page/main.ts", "page/preview.ts", "page/style.css", "page/icon.svg"],
   outdir: OUTPUT_DIRECTORY,
   loader: { ".svg": "copy" },
   format: "esm",
-  // The browser build of the Markdown parser decodes `&micro;` with innerHTML, which the page's policy forbids.
-  conditions: ["worker"],
-  mainFields: ["module", "main"],
+  plugins: [EXTERNAL_RENDERER_PLUGIN],
 });
+await copyFile("lib/renderer.js", `${OUTPUT_DIRECTORY}/renderer.js`);
 await copyFile("wasm/tpir_wasm_bg.wasm", `${OUTPUT_DIRECTORY}/tpir_wasm_bg.wasm`);
 for (const name of await readdir(OUTPUT_DIRECTORY)) {
   const path = `${OUTPUT_DIRECTORY}/${name}`;
   await writeFile(`${path}.gz`, gzipSync(await readFile(path), { level: 9 }));
 }
-await copyFile("page/messages.json", `${OUTPUT_DIRECTORY}/messages.json`);
+await writeFile(
+  `${OUTPUT_DIRECTORY}/messages.json`,
+  `${JSON.stringify({ ...messages, ...rendererMessages }, null, 2)}\n`,
+);
 await writeFile(`${OUTPUT_DIRECTORY}/index.html`, await buildHtml());

@@ -68,7 +68,7 @@ describe("the command line", () => {
     await writeFile(join(directory, "es.json"), '{"searchButton": "Buscar"}');
     const options = ["--assets", "dist/site", "--translations", directory, "--output", join(directory, "site")];
     const { stderr } = await runProgram(TPIR, ["web", "export", "--config", cluster.configFile, ...options]);
-    assert.match(stderr, /^warning: \S*es\.json leaves these messages in English: allResults, .*\n$/);
+    assert.match(stderr, /^warning: \S*es\.json leaves these messages in English: alertCaution, .*allResults, .*\n$/);
   });
 
   test("search prints hits, and exits with 1 for none and 3 for a refusal", async () => {

@@ -5,7 +5,8 @@ import { mkdtemp, readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { describeInBrowsers, useServedPage } from "./support/deployment.js";
-import { findOccurrences, listGlyphs } from "./support/glyphs.js";
+import { findOccurrences, listGlyphs, readDrawnText } from "./support/glyphs.js";
+import { PIXEL_URL } from "./support/markup.js";
 import type { Reader } from "./support/reader.js";
 import {
   ARABIC_DOSE,
@@ -13,7 +14,7 @@ import {
   ENGLISH_DOSE,
   KIDNEY_GUIDE,
   LEAFLETS,
-  LITERAL_PARAGRAPHS,
+  LITERAL_TEXT,
   MARKUP,
 } from "./support/records.js";
 import { startServer, waitUntil } from "./support/server.js";
@@ -131,6 +132,31 @@ describe("the page's interface", () => {
         await reader.checkAppearance("bilingual");
       });
 
+      test("draws the values of titles as written, and a guide in its declared language", async () => {
+        const reader = getReader();
+        const readTitle = async (selector: string): Promise<string> => {
+          const glyphs = await listGlyphs(reader, selector);
+          return readDrawnText(glyphs, findOccurrences(glyphs, "4 000 IU")[0] ?? []);
+        };
+        await reader.openFirstHit("فيتامين");
+        assert.equal(await readTitle("#guide-title"), "4000IU");
+        assert.deepEqual(await listLeftToRight(reader, "Colecalciferol بجرعة"), [false]);
+        await reader.traverseHistory(-1);
+        assert.equal(await readTitle("#hits .title"), "4000IU");
+      });
+
+      test("says above the list that its results are approximate", async () => {
+        const reader = getReader();
+        await reader.searchTitles("kidny stones");
+        assert.match(await reader.getText("#status"), /similar guide/);
+        const getBox = (selector: string) =>
+          reader.page.$eval(selector, (element) => element.getBoundingClientRect().toJSON());
+        const [notice, hit] = [await getBox("#status"), await getBox("#hits li")];
+        assert.ok(notice.height > 0 && notice.bottom <= hit.top);
+        await reader.searchTitles("kidney stones");
+        assert.doesNotMatch(await reader.getText("#status"), /similar/);
+      });
+
       test("renders headings, lists and tables, with a way back at the end", async () => {
         const reader = getReader();
         await reader.openKey("guide/paracetamol");
@@ -151,7 +177,7 @@ describe("the page's interface", () => {
           await reader.page.emulateMediaFeatures([{ name: "prefers-color-scheme", value: "dark" }]);
           await reader.checkAppearance("markdown-dark");
         }
-        await reader.clickElement("#guide > button:last-child");
+        await reader.clickElement("#guide-content > button");
         assert.equal(await reader.isVisible("#term"), true);
       });
 
@@ -161,12 +187,7 @@ describe("the page's interface", () => {
         assert.equal(await reader.getText("#guide-text"), MARKUP);
         assert.deepEqual(await reader.listTexts("main img, main script"), []);
         await reader.openKey("literal");
-        assert.deepEqual(await reader.listTexts("#guide-text p"), LITERAL_PARAGRAPHS);
-        await reader.openKey("guide/ménière");
-        assert.deepEqual(await reader.listTexts("#guide-text p"), [
-          "A disorder of the inner ear.",
-          "It causes vertigo.",
-        ]);
+        assert.equal(await reader.getText("#guide-text"), LITERAL_TEXT);
         for (const key of ["nested-list", "indented-list", "nested-json"]) {
           await reader.openKey(key);
           assert.match(await reader.getText("#guide-text"), /end/);
@@ -182,11 +203,11 @@ describe("the page's interface", () => {
           response.end();
         });
         context.after(() => site.stop());
-        const value = `[More](${site.url}/more) ![Chart](${site.url}/chart.png) <img src="${site.url}/pixel">`;
-        await served.cluster.putVisibleRecord(`links/${browserName}`, "Links", value);
-        // The page may read a slightly older version.
-        await waitUntil(() => reader.openKey(`links/${browserName}`).then(() => reader.isVisible("#guide")));
+        const value = `[More](${site.url}/more) ![Chart](${site.url}/chart.png) <img src="${site.url}/pixel"> ![Dot](${PIXEL_URL})`;
+        await served.cluster.putVisibleRecord(`links/${browserName}`, "Links", value, "links.md");
+        await reader.waitForGuide(`links/${browserName}`);
         assert.deepEqual(await reader.listTexts("#guide-text a"), ["More", "Chart"]);
+        await reader.waitUntil('document.querySelector("#guide-text img").naturalWidth === 1');
         await reader.clickElement("#guide-text a");
         assert.match(await reader.getText("dialog[open]"), /Following a link is not private/);
         assert.equal(await reader.getText("#link-url"), `${site.url}/more`);
@@ -203,7 +224,7 @@ describe("the page's interface", () => {
         const reader = getReader();
         await reader.openKey("clinic");
         assert.deepEqual(
-          await reader.listTexts("dt, dd p"),
+          await reader.listTexts("dt, dd div.tpir-text"),
           [
             ["Facility Name", "Riverside Clinic", "Town", "Dothan", "2", "second", "1", "first", "Rating", "4.50"],
             ["Id", "12345678901234567890", "Open", "Yes", "Note", "—", "Services", "X-ray", "<b>Lab</b>"],

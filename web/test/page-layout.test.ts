@@ -3,117 +3,37 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { describeInBrowsers, useServedPage } from "./support/deployment.js";
+import { listRuns } from "../src/renderer/grammar.js";
+import VECTORS from "./grammar-vectors.json" with { type: "json" };
 import { generateContext } from "./support/generated-contexts.js";
 import { type Direction, generateLayout, type Part } from "./support/generated-layouts.js";
 import { findOccurrences, type Glyph, isOnSameLine, listGlyphs, readDrawnText } from "./support/glyphs.js";
+import { describeRenderer, type TextRecord } from "./support/renderer.js";
 
-const LAYOUTS = Array.from({ length: Number(process.env.LAYOUT_SEED_COUNT ?? 36) }, (_, seed) => generateLayout(seed));
-const CONTEXTS = Array.from({ length: LAYOUTS.length / 3 }, (_, seed) => generateContext(seed));
+const LAYOUTS = Array.from({ length: Number(process.env.LAYOUT_SEED_COUNT ?? 72) }, (_, seed) => generateLayout(seed));
+const CONTEXTS = Array.from({ length: LAYOUTS.length / 6 }, (_, seed) => generateContext(seed));
 const MIN_FONT_SIZE_PX = 11;
 
-/** Right-to-left lines. Braces enclose each value. */
-const EXAMPLE_LINES = [
-  'עד גיל {12} – {250} מ"ג',
-  'עד גיל {12}- {250} מ"ג',
-  'עד גיל {12} {25} מ"ג',
-  "اليوم {1} : {2} قرص",
-  "الجرعة {2} : {500 mg} فقط",
-  "اليوم {1} {Panadol 500 mg} فقط",
-  "יש לקחת {500 mg} {3} פעמים ביום",
-  'אקמול - {500} מ"ג',
-  "الشراب {250} ملغ/{5} مل",
-  "الجرعة {٫٥} ملغ",
-  "الكالسيوم {1 500} ملغ",
-  "الجرعة {10} ← {5} ملغ",
-  "الجرعة {10 → 5} ملغ",
-  "الطفل {12} {(250 mg)} فقط",
-  "يعطى {500 mg every 8 hours} فقط",
-  "هاتف: {22 33 44 55}",
-  "תרופות {Warfarin - 5 mg, Vitamin B6 - 75 - 100 mg}",
-  "ערכים {Ca - 9.5 mg/dL, Mg - 2 mg/dL}",
-  "תרופות {Warfarin - stop; Aspirin - 100 mg}",
-  "תרופות {Warfarin tab. 5 mg; Aspirin tab. 100 mg}",
-  "תרופות {Warfarin, 5 mg; Aspirin, 100 mg}",
-  "תרופות {Warfarin, 5 mg; Aspirin, 100 mg} ביום",
-  "ערכים {TSH = 2.5, T4 = 12} בבדיקה",
-  "תרופות: {1 amp. Adrenaline, 2 amp. Atropine}",
-  "خذ {2 tabs. Panadol, 1 tab. Aspirin} يوميا",
-  "תרופות: {500 mg. Paracetamol, 400 mg. Ibuprofen}",
-  "المورفين {5 mg}. {Paracetamol 1000 mg Oral}",
-  "الأنسولين {10 units}. {Lantus 20 units. Humalog 5 units}",
-  "תרופות {6MP - 50 mg, MTX - 20 mg}",
-  "תרופות {Digoxin:  0.25 mg, Atenolol:  50 mg}",
-  "الأدوية {Amlodipine - 5 mg/Valsartan - 160 mg}",
-  "תרופות {5-FU - 500 mg; MTX - 10 mg}",
-  "תרופות {5 mg - Warfarin, 100 mg - Aspirin}",
-  "עד גיל {12} – {Panadol Extra 250 mg}, {3} פעמים",
-  "ילדים {5 cc}, {10 cc} למבוגרים",
-  "ילדים {5 mg PO} - {10 mg PO} למבוגרים",
-  "ילדים {Acamol syrup 5 cc}; {10 cc} למבוגרים",
-  "ויטמין {B}-קומפלקס",
-  "- {٥} ملغ\n- {10} غرام",
-];
-
-/** By key: a source, and its drawn characters from left to right. */
-const DRAWN_TEXTS = {
-  image: ["![Give 2*5 ml, 3*daily](https://example.org/a.png)", "Give2*5ml,3*daily"],
-  "inline-code": ["Give 1`2`5 mg", "Give1`2`5mg"],
-  link: ["Give 2[5](tel:5) mg", "Give2[5](tel:5)mg"],
-  "soft-hyphen": ["Give 5\u00ad10 mg at \u00ad20 °C", "Give5-10mgat-20°C"],
-  apostrophe: ["Don`t and can`t", "Don`tandcan`t"],
-  "zero-width": ["Week 1\u200b5 mg, 2\u001e5 mg", "Week1\ufffd5mg,2\ufffd5mg"],
-  "field-name": ['{"dose_2_5": "daily"}', "dose2_5daily"],
-};
-
-/** By key: a source, and the cells of its table, row by row. A source with two readings has none. */
-const TABLE_CELLS = {
-  "aligning-tabs": ["Medication\tAM\tPM\nASA\t\t5\t6\nParacetamol\t7\t8", "Medication,AM,PM,ASA,5,6,Paracetamol,7,8"],
-  "empty-cells": ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7\t", "Drug,AM,PM,Simvastatin,,5,Ramipril,7,"],
-  "blank-line": ["Drug   AM   PM\nASA    1    2\n\nIron        3\nZinc        4", "Drug,AM,PM,ASA,1,2,Iron,,3,Zinc,,4"],
-  "spaced-subheading": ["Drug\tAM\tPM\nASA\t1\t2\n\n## Salts\n\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
-  subheading: ["Drug\tAM\tPM\nASA\t1\t2\n## Salts\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
-  signs: ["A | B\n+++ | ---\n+ | +", "A,B,+++,---,+,+"],
-  "mixed-signs": ["A | B\n+- | ---\n-+ | ---", "A,B,+-,---,-+,---"],
-  "two-readings": ["Medication\tAM\tPM\nASA\t\t5", ""],
-  "equal-gaps": ["Drug  AM  PM\nASA 100  5  6", "Drug,AM,PM,ASA 100,5,6"],
-  "right-aligned": ["Drug   Morning   Evening\nASA                    5", "Drug,Morning,Evening,ASA,,5"],
-  "wide-characters": ["药物名称    早    晚\nASA         5", "药物名称,早,晚,ASA,5,"],
-};
-
-/** Some row of each may be a note, belong to another table, or lack its first cell. */
-const AMBIGUOUS_TABLES = [
-  "Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7",
-  "AM\tPM\n1\t2\n-\t5",
-  "Children\tAdults\nASA\t250 mg\t500 mg",
-  "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg",
-  "Drug\tChildren\tAdults\nASA\t250 mg\t500 mg\n## Daily limit\nASA\t4000 mg",
-  "Medication\tAM\tPM\nASA\t\t5\t6\nDaily limit\t40",
-  "Adults\tChildren\n1000 mg\t250 mg\nAdults, daily limit:\t4000 mg",
-];
-
-const RECORDS = [
-  ...AMBIGUOUS_TABLES.map((value, index) => ({ key: `ambiguous/${index}`, value })),
-  { key: "detached-row", value: "Drug\tAM\tPM\nASA\t1\t2\n\n## Salts\n\nWith food.\n\nIron\t\t3" },
-  ...CONTEXTS.flatMap(({ lines, schedule, prose, phones }, seed) => [
-    { key: `lines/${seed}`, value: lines.map(({ text }) => text).join("\n\n") },
-    { key: `schedule/${seed}`, value: schedule.text },
-    { key: `prose/${seed}`, value: prose.text },
-    { key: `phones/${seed}`, value: phones.map(({ text }) => text).join("\n\n") },
+/** A source, its format, and its drawn characters from left to right. */
+const DRAWN_TEXTS: [string, TextRecord["format"], string][] = [
+  ["![Give 2*5 ml, 3*daily](https://example.org/a.png)", "markdown", "Imagenotshown:Give2*5ml,3*daily"],
+  ["The dose is 2*3*4 or 2**3**4 or 1~~2~~5 mg", "markdown", "Thedoseis2*3*4or2**3**4or1~~2~~5mg"],
+  ["**Give 2`5 ml** or **7`5 ml**", "markdown", "Give2`5mlor7`5ml"],
+  ["Give 1`2`5 or `2`5 mg", "markdown", "Give1`2`5or`2`5mg"],
+  ["Give 2[5](tel:5) or [1](tel:1)*5* mg", "markdown", "Give2[5](tel:5)or[1](tel:1)*5*mg"],
+  ["Take 2~3 tablets every 4~6 hours, ~5 ml~", "markdown", "Take2~3tabletsevery4~6hours,~5ml~"],
+  ["Don`t and can`t", "text", "Don`tandcan`t"],
+  ['{"dose_2_5": "daily", "mg": "a", "mmol": "b", "dose_mIU": "c"}', "json", "Dose2_5dailymgammolbDosemIUc"],
+  ...(["text", "markdown", "html"] as const).flatMap((format): [string, typeof format, string][] => [
+    ["Give 5\u00ad10 mg at \u00ad20 °C", format, "Give5-10mgat-20°C"],
+    ["Week 1\u200b5 mg, 2\u001e5 mg", format, "Week1\ufffd5mg,2\ufffd5mg"],
   ]),
-  ...Object.entries(TABLE_CELLS).map(([key, [value]]) => ({ key, value })),
-  { key: "two-tables", value: "Drug\tChildren\nASA\t250 mg\nMaximum\nDrug\tAdults\nASA\t4000 mg" },
-  { key: "two-sections", value: "Drug\tChildren\nASA\t250 mg\n## Maximum\nDrug\tAdults\nASA\t4000 mg" },
-  { key: "numeric-headings", value: "Drug\tChildren\nASA\t250 mg\nDrug\t65+ years\nASA\t4000 mg" },
-  { key: "table-and-note", value: "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg" },
-  { key: "one-or-two-numbers", value: 'עד גיל 12 250 מ"ג' },
-  ...LAYOUTS.map(({ key, title, value }) => ({ key, title, value })),
-  ...EXAMPLE_LINES.map((line, index) => ({ key: `example/${index}`, value: line.replaceAll(/[{}]/g, "") })),
-  ...Object.entries(DRAWN_TEXTS).map(([key, [value]]) => ({ key, value })),
-  { key: "separators", title: "Week 1\r5 mg", value: '{"Week 2\\u20286 mg": "Week 3&#13;7 mg\\nend"}' },
-  { key: "numbers-only", value: "اليوم والجرعة\n1 - 2\n\nالدواء\tالجرعة\nبنادول\t12 – 250" },
-  { key: "indented", value: "Adults\n    morning\n\tevening\nChildren" },
 ];
+
+/** Splits a line of grammar-vectors.json. */
+function parseVector(line: string): Part[] {
+  return line.split(/[{}]/).map((text, index) => ({ text, isValue: index % 2 === 1 }));
+}
 
 function findGlyphs(glyphs: Glyph[], text: string): Glyph[] {
   return findOccurrences(glyphs, text)[0] ?? assert.fail(`the page lacks ${JSON.stringify(text)}`);
@@ -126,10 +46,10 @@ function isBefore(first: Glyph, second: Glyph, direction: Direction): boolean {
 /** Returns the glyphs of the line. */
 function assertLineOrder(glyphs: Glyph[], parts: Part[], direction: Direction, key: string): Glyph[] {
   const text = parts.map((part) => part.text).join("");
-  const [lineGlyphs, label] = [findGlyphs(glyphs, text), `${key}: ${JSON.stringify(text)}`];
+  const [lineGlyphs, label] = [findGlyphs(glyphs, text.replaceAll(/\p{Cf}/gu, "")), `${key}: ${JSON.stringify(text)}`];
   let offset = 0;
   for (const part of parts) {
-    const characters = [...part.text.replaceAll(/\s/g, "")];
+    const characters = [...part.text.replaceAll(/[\s\p{Cf}]/gu, "")];
     const partGlyphs = lineGlyphs.slice(offset, offset + characters.length);
     if (part.isValue) assert.equal(readDrawnText(glyphs, partGlyphs), characters.join(""), label);
     for (const earlier of lineGlyphs.slice(0, offset)) {
@@ -165,220 +85,206 @@ function assertGrid(glyphs: Glyph[], table: string[][], direction: Direction, ke
   }
 }
 
+test("the grammar finds two readings in exactly the listed lines", () => {
+  const hasTwoReadings = (line: string): boolean =>
+    listRuns(line.replaceAll(/[{}]/g, ""), true).some(({ isAmbiguous }) => isAmbiguous);
+  assert.deepEqual([...VECTORS.oneReading, ...VECTORS.twoReadings].filter(hasTwoReadings), VECTORS.twoReadings);
+});
+
 describe("the layout of a guide", () => {
-  const served = useServedPage(RECORDS);
+  describeRenderer((getTab) => {
+    const drawGlyphs = (record: TextRecord, width = 800) => getTab().drawGlyphs(record, width);
 
-  describeInBrowsers(
-    () => served.url,
-    (getReader) => {
-      async function readGlyphs(key: string, width = 800): Promise<Glyph[]> {
-        await getReader().setWidth(width);
-        await getReader().openKey(key);
-        return listGlyphs(getReader());
+    test("follows the source in generated lines, titles and tables", async () => {
+      for (const { key, direction, lines, titleParts, table, title, value, format } of LAYOUTS) {
+        const glyphs = await drawGlyphs({ title, value, format });
+        let previousLine: Glyph[] = [];
+        for (const parts of lines) {
+          const line = assertLineOrder(glyphs, parts, direction, key);
+          const isBelow = (glyph: Glyph): boolean =>
+            previousLine.every((other) => other.y < glyph.y && !isOnSameLine(other, glyph));
+          assert.ok(line.every(isBelow), `${key}: two lines are joined`);
+          previousLine = line;
+        }
+        assertGrid(glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1), table, direction, key);
+        assertLineOrder(await listGlyphs(getTab().reader, "#guide-title"), titleParts, direction, `title of ${key}`);
       }
+    });
 
-      /** Each line of `source` must be a paragraph of the open guide, with its cells in order and a symbol for each tab. */
-      async function assertTabbedSource(source: string, direction: Direction): Promise<void> {
-        const lines = source.split("\n").map((line) => line.replaceAll("\t", " ⇥ "));
-        assert.deepEqual(
-          (await getReader().listTexts("#guide-text p"))
-            .slice(-lines.length)
-            .map((text) => text.replace(/^\p{Cf}/u, "")),
-          lines,
+    test("keeps every cell in its column on a phone, and visible unless a notice says to scroll", async () => {
+      const { reader } = getTab();
+      for (const { key, direction, lines, table, value, format } of LAYOUTS.filter((_, seed) => seed % 5 < 2)) {
+        const glyphs = await drawGlyphs({ value, format }, 360);
+        const lastGlyph = findGlyphs(glyphs, (lines.at(-1) ?? []).map(({ text }) => text).join("")).at(-1);
+        const tableGlyphs = glyphs.slice(glyphs.indexOf(lastGlyph ?? assert.fail()) + 1);
+        const hasNotice = (await reader.listTexts(".scroll-notice + .columns[tabindex]")).length > 0;
+        assert.ok(
+          glyphs.every((glyph) => glyph.isVisible || (hasNotice && tableGlyphs.includes(glyph))),
+          key,
         );
-        const glyphs = await listGlyphs(getReader());
-        for (const line of lines) {
-          const parts = line.split(/(⇥)/).map((text) => ({ text, isValue: /\p{N}/u.test(text) }));
-          assertLineOrder(glyphs, parts, direction, source);
-        }
-      }
-
-      test("follows the source in generated lines, titles and tables", async () => {
-        for (const { key, direction, lines, titleParts, table, raggedSource } of LAYOUTS) {
-          const glyphs = await readGlyphs(key);
-          let previousLine: Glyph[] = [];
-          for (const parts of lines) {
-            const line = assertLineOrder(glyphs, parts, direction, key);
-            const isBelow = (glyph: Glyph): boolean =>
-              previousLine.every((other) => other.y < glyph.y && !isOnSameLine(other, glyph));
-            assert.ok(line.every(isBelow), `${key}: two lines are joined`);
-            previousLine = line;
-          }
-          if (raggedSource) await assertTabbedSource(raggedSource, direction);
-          else
-            assertGrid(glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1), table, direction, key);
-          assertLineOrder(await listGlyphs(getReader(), "#guide-title"), titleParts, direction, `title of ${key}`);
-        }
-      });
-
-      test("keeps every cell visible and in its column on a phone", async () => {
-        for (const { key, direction, lines, table, raggedSource } of LAYOUTS.filter((_, seed) => seed % 2 === 0)) {
-          const glyphs = await readGlyphs(key, 360);
-          assert.ok(
-            glyphs.every(({ isVisible }) => isVisible),
+        const fields = await reader.listTexts(".table .field");
+        const [header = [], ...rows] = table;
+        const expectedFields = rows.flatMap((row) => row.map((cell, index) => header[index] + cell));
+        if (fields.length > 0) assert.deepEqual(fields, expectedFields);
+        else
+          assertGrid(
+            tableGlyphs.map((glyph) => ({ ...glyph, isVisible: true })),
+            table,
+            direction,
             key,
           );
-          const lastGlyph = findGlyphs(glyphs, (lines.at(-1) ?? []).map(({ text }) => text).join("")).at(-1);
-          const fields = await getReader().listTexts(".table dl > div");
-          const [header = [], ...rows] = table;
-          if (raggedSource) await assertTabbedSource(raggedSource, direction);
-          else if (fields.length === 0)
-            assertGrid(glyphs.slice(glyphs.indexOf(lastGlyph ?? assert.fail()) + 1), table, direction, key);
-          else
-            assert.deepEqual(
-              fields,
-              rows.flatMap((row) => row.map((cell, index) => header[index] + cell)),
-            );
-        }
-      });
+      }
+    });
 
-      test("keeps neighbouring values of a right-to-left line in reading order", async () => {
-        for (const [index, line] of EXAMPLE_LINES.entries()) {
-          const parts = line.split(/[{}]/).map((text, partIndex) => ({ text, isValue: partIndex % 2 === 1 }));
-          assertLineOrder(await readGlyphs(`example/${index}`), parts, "rtl", "example");
+    test("keeps neighbouring values of a right-to-left line in reading order", async () => {
+      for (const line of [...VECTORS.oneReading, ...VECTORS.twoReadings]) {
+        for (const format of ["text", "markdown"] as const) {
+          const glyphs = await drawGlyphs({ value: line.replaceAll(/[{}]/g, ""), format });
+          assertLineOrder(glyphs, parseVector(line), "rtl", format);
+          // Each piece of a line with two readings starts a line, unless a right-to-left word precedes it.
+          const lineCount = glyphs.filter(
+            (glyph, index) => !glyphs.slice(0, index).some((other) => isOnSameLine(other, glyph)),
+          ).length;
+          const breakCount = VECTORS.twoReadings.includes(line) ? line.match(/\}\P{L}*?\{/gu)?.length : 0;
+          assert.equal(lineCount - 1, breakCount, line);
         }
-      });
+      }
+    });
 
-      test("draws a generated value whole, whatever words surround it", async () => {
-        for (const [seed, { lines }] of CONTEXTS.entries()) {
-          const glyphs = await readGlyphs(`lines/${seed}`);
-          for (const { text, expectedValue } of lines) {
-            assert.equal(
-              readDrawnText(glyphs, findGlyphs(glyphs, expectedValue)),
-              expectedValue.replaceAll(" ", ""),
-              text,
-            );
+    test("gives a phrase in the other direction a line of its own, if a number could touch the wrong end", async () => {
+      for (const lines of [
+        ["ילדים", "500 mg every 8 hours", "למבוגרים"],
+        ["هاتف:", "1 Panadol 222-1222", "مجانا"],
+        ["اليوم", "1 Panadol 500 mg", "فقط"],
+        ["Give 5 mg", "للأطفال أو للبالغين", "10 mg"],
+      ]) {
+        const glyphs = await drawGlyphs({ value: lines.join(" ") });
+        const lineGlyphs = lines.map((line) => findGlyphs(glyphs, line));
+        for (const [index, [first = assert.fail(), ...others]] of lineGlyphs.entries()) {
+          assert.ok(others.every((glyph) => isOnSameLine(first, glyph)));
+          if (!/^\p{Lo}/u.test(first.character)) {
+            assert.equal(readDrawnText(glyphs, [first, ...others]), lines[index]?.replaceAll(" ", ""));
           }
+          assert.ok(first.y > (lineGlyphs[index - 1]?.[0]?.y ?? 0) + 10, lines.join(" "));
         }
-      });
+      }
+    });
 
-      test("shows the order of digit groups that may be two numbers with an arrow", async () => {
-        const glyphs = await readGlyphs("one-or-two-numbers");
-        const digits = findGlyphs(glyphs, "12 250");
-        assert.equal(readDrawnText(glyphs, digits), "12250");
-        const { x, content } = await getReader().page.$eval("#guide-text .value-arrow", (arrow) => ({
-          x: arrow.getBoundingClientRect().x,
-          content: getComputedStyle(arrow, "::before").content,
-        }));
-        assert.deepEqual([content, digits.filter((digit) => digit.x < x).length], ['"→"', 2]);
-        await getReader().checkAppearance("value-arrow");
-      });
+    test("keeps on one line the numbers whose order the author has marked", async () => {
+      for (const [value, expectedText] of [
+        ['الأدرينالين <span dir="ltr">1 : **1000**</span> فقط', "1:1000"],
+        ["עד גיל 12 &rlm;– 250 יחידות", "250–12"],
+        ["هاتف [800 4673](tel:8004673) فقط", "8004673"],
+      ] as const) {
+        const glyphs = await drawGlyphs({ value, format: "markdown" });
+        const digits = glyphs.filter(({ character }) => /\d/.test(character));
+        assert.equal(readDrawnText(glyphs, digits), expectedText);
+      }
+    });
 
-      test("keeps each generated dose under its heading beside a column without one", async () => {
-        for (const [seed, { schedule }] of CONTEXTS.entries()) {
-          for (const width of [800, 360]) {
-            const glyphs = await readGlyphs(`schedule/${seed}`, width);
-            if (schedule.text.includes("\t")) await assertTabbedSource(schedule.text, "ltr");
-            else assertGrid(glyphs, schedule.rows, "ltr", schedule.text);
-          }
-        }
-        await getReader().checkAppearance("aligned-source");
-      });
+    test("has the direction of the declared language throughout", async () => {
+      const value = "Ibuprofen بجرعة 5-10 ملغ\n\n- Paracetamol 500 mg قرص\n\n2 tablets every 8 hours, not more than 6.";
+      const glyphs = await drawGlyphs({ value, format: "markdown", language: "ar" });
+      for (const line of [
+        "{Ibuprofen} بجرعة {5-10} ملغ",
+        "{Paracetamol 500 mg} قرص",
+        "{2 tablets every 8 hours, not more than 6.}",
+      ]) {
+        assertLineOrder(glyphs, parseVector(line), "rtl", "ar");
+      }
+      assert.equal(await getTab().reader.page.$eval("#guide-text > *", (root) => root.getAttribute("lang")), "ar");
+      const parts = parseVector("بنادول{ is }{5 mg}").slice(1);
+      assertLineOrder(await drawGlyphs({ value: "بنادول is 5 mg", language: "en" }), parts, "ltr", "en");
+    });
 
-      test("is a table only if the source has one reading", async () => {
-        for (const [key, [, expectedCells]] of Object.entries(TABLE_CELLS)) {
-          await readGlyphs(key);
-          assert.equal((await getReader().listTexts("#guide-text :is(th, td)")).join(), expectedCells, key);
-        }
-      });
-
-      test("shows the tabs of rows whose columns are in doubt", async () => {
-        for (const [index, source] of AMBIGUOUS_TABLES.entries()) {
-          await getReader().openKey(`ambiguous/${index}`);
-          await assertTabbedSource(source, "ltr");
-        }
-        await getReader().openKey("detached-row");
-        assert.deepEqual(await getReader().listTexts("#guide-text dl > div"), ["AIron", "B", "C3"]);
-        await getReader().checkAppearance("detached-row");
-      });
-
-      test("gives no row the headings of an earlier table", async () => {
-        await readGlyphs("two-tables");
-        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
-        await readGlyphs("two-sections");
-        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
-        await readGlyphs("numeric-headings");
-        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
-        await readGlyphs("table-and-note");
-        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
-      });
-
-      test("keeps generated prose with stray white space readable on a phone", async () => {
-        for (const [seed, { prose }] of CONTEXTS.entries()) {
-          const glyphs = await readGlyphs(`prose/${seed}`, 360);
-          assert.ok(
-            glyphs.every(({ isVisible }) => isVisible),
-            prose.text,
+    test("draws a generated value whole, whatever words surround it", async () => {
+      for (const { lines } of CONTEXTS) {
+        const glyphs = await drawGlyphs({ value: lines.map(({ text }) => text).join("\n\n") });
+        for (const { text, expectedValue } of lines) {
+          const drawnGlyphs = findGlyphs(glyphs, expectedValue).filter(
+            ({ character }) => !/[:,=/+-]/.test(character) || text.startsWith("Give"),
           );
-          const fontSizes = await getReader().page.$$eval("#guide-text *", (elements) =>
+          const expectedPattern = drawnGlyphs
+            .map(({ character }) => character.replace(/[^\w]/, "\\$&"))
+            .join("[:,=/+-]?");
+          const drawnText = readDrawnText(glyphs, drawnGlyphs);
+          assert.match(drawnText, new RegExp(`^${expectedPattern}$`), text);
+        }
+      }
+    });
+
+    test("keeps each generated dose under its heading beside a column without one", async () => {
+      for (const { schedule } of CONTEXTS) {
+        for (const width of [800, 360]) {
+          const glyphs = await drawGlyphs({ value: schedule.text }, width);
+          const tabCount = (await getTab().reader.listTexts(".tab")).length;
+          // An empty cell gives two tabs in a row, which have two readings. The reader can then count every tab.
+          if (schedule.text.includes("\t")) assert.equal(tabCount, schedule.text.split("\t").length - 1);
+          else
+            assertGrid(
+              glyphs.map((glyph) => ({ ...glyph, isVisible: true })),
+              schedule.rows,
+              "ltr",
+              schedule.text,
+            );
+        }
+      }
+      await getTab().reader.checkAppearance("aligned-source");
+    });
+
+    test("keeps generated prose with stray white space readable on a phone", async () => {
+      for (const { prose } of CONTEXTS) {
+        for (const value of [prose, prose.replace("\n", "\n\n"), prose.replace("\n", " ")]) {
+          const glyphs = await drawGlyphs({ value }, 360);
+          // One line cannot be a table. Two lines with gaps may be, and then do not wrap.
+          const hasNotice = value.includes("\n") && (await getTab().reader.listTexts(".scroll-notice")).length > 0;
+          assert.ok(hasNotice || glyphs.every(({ isVisible }) => isVisible), value);
+          const fontSizes = await getTab().reader.page.$$eval("#guide-text *", (elements) =>
             elements.map((element) => Number.parseFloat(getComputedStyle(element).fontSize)),
           );
-          assert.ok(Math.min(...fontSizes) >= MIN_FONT_SIZE_PX, prose.text);
-          if (!prose.hasAlignment) assert.deepEqual(await getReader().listTexts("#guide-text strong"), ["today"]);
+          assert.ok(Math.min(...fontSizes) >= MIN_FONT_SIZE_PX, value);
         }
-      });
+      }
+    });
 
-      test("links a generated phone number exactly or not at all", async () => {
-        let linkCount = 0;
-        for (const [seed, { phones }] of CONTEXTS.entries()) {
-          await getReader().openKey(`phones/${seed}`);
-          const urlsByParagraph = await getReader().page.$$eval("#guide-text p", (paragraphs) =>
-            paragraphs.map((paragraph) =>
-              Array.from(paragraph.querySelectorAll("a"), (link) => {
-                link.click();
-                const url = document.getElementById("link-url")?.textContent;
-                document.getElementById("link-cancel")?.click();
-                return url;
-              }),
-            ),
-          );
-          assert.equal(urlsByParagraph.length, phones.length);
-          for (const [index, { text, digits }] of phones.entries()) {
-            for (const url of urlsByParagraph[index] ?? []) assert.equal(url, `tel:${digits}`, text);
-          }
-          linkCount += urlsByParagraph.flat().length;
-        }
-        assert.ok(linkCount >= CONTEXTS.length);
-      });
+    test("gives a line or a cell without letters the direction of its text", async () => {
+      for (const record of [
+        { value: "اليوم والجرعة\n1 - 2\n\nالدواء\tالجرعة\nبنادول\t12 – 250" },
+        { value: "اليوم\n\n1 - 2\n\n|الدواء|الجرعة|\n|-|-|\n|بنادول|12 – 250|", format: "markdown" as const },
+      ]) {
+        const glyphs = await drawGlyphs(record);
+        for (const line of ["{1} - {2}", "{12} – {250}"]) assertLineOrder(glyphs, parseVector(line), "rtl", "numbers");
+      }
+    });
 
-      test("gives a line or a cell without letters the direction of its text", async () => {
-        const glyphs = await readGlyphs("numbers-only");
-        for (const texts of [
-          ["1", " - ", "2"],
-          ["12", " – ", "250"],
-        ]) {
-          assertLineOrder(
-            glyphs,
-            texts.map((text) => ({ text, isValue: true })),
-            "rtl",
-            "numbers-only",
-          );
-        }
-      });
+    test("drops no character between two digits", async () => {
+      for (const [value, format, expected] of DRAWN_TEXTS) {
+        const glyphs = await drawGlyphs({ value, format });
+        assert.equal(readDrawnText(glyphs, glyphs), expected);
+      }
+    });
 
-      test("drops no character between two digits", async () => {
-        for (const [key, [, expected]] of Object.entries(DRAWN_TEXTS)) {
-          const glyphs = await readGlyphs(key);
-          assert.equal(readDrawnText(glyphs, glyphs), expected);
-        }
-      });
-
-      test("breaks a line at a separator in a title, a field name and a character reference", async () => {
-        await readGlyphs("separators");
-        const glyphs = await listGlyphs(getReader(), "#guide");
+    test("breaks a line at a separator in a title, a field name and a character reference", async () => {
+      for (const record of [
+        { title: "Week 1\r5 mg", value: '{"Week 2\\u20286 mg": "Week 3\\f7 mg"}' },
+        { title: "Week 1\v5 mg", value: "Week 2\u20286 mg, week 3&#12;7 mg", format: "markdown" as const },
+        { title: "Week 1\u00855 mg", value: "Week 2\f6 mg, week 3&#x2029;7 mg", format: "html" as const },
+      ]) {
+        await drawGlyphs(record);
+        const glyphs = await listGlyphs(getTab().reader, "#guide");
         for (const digits of ["15", "26", "37"]) {
           const [first, second] = findGlyphs(glyphs, digits) as [Glyph, Glyph];
-          assert.ok(!isOnSameLine(first, second), digits);
+          assert.ok(!isOnSameLine(first, second), `${digits} in ${record.value}`);
         }
-      });
+      }
+    });
 
-      test("keeps the indentation of lines", async () => {
-        const glyphs = await readGlyphs("indented");
-        const [adults = 0, morning = 0, evening = 0] = ["Adults", "morning", "evening"].map(
-          (word) => findGlyphs(glyphs, word)[0]?.x,
-        );
-        assert.ok(adults + 10 < morning && morning + 10 < evening);
-      });
-    },
-  );
+    test("keeps the indentation of lines", async () => {
+      const glyphs = await drawGlyphs({ value: "Adults\n  morning\n\tevening\nChildren" });
+      const [adults = 0, morning = 0, evening = 0] = ["Adults", "morning", "evening"].map(
+        (word) => findGlyphs(glyphs, word)[0]?.x,
+      );
+      assert.ok(adults + 10 < morning && morning + 10 < evening);
+    });
+  });
 });

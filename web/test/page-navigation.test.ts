@@ -17,21 +17,15 @@ const CLINIC = {
   Facility_ID: "010-001-2345",
   mobile_units: 120,
   Dose: "250-500",
+  Helpline: "tel:0800123457",
+  Website: "https://example.org",
   Notes: "Give 1 000 000 IU. Helpline: 0800-123-456.",
 };
 
-const CLINIC_TEXT = `**Phone:** 0800 123 457 (free)
-Tel. 555 0100 24 hours
-Licence 0800-123-458, dose 250-500 mg, 4 000 000 IU. Phone 111 mg. Hotel 1234567.
-Put down your phone 30-60 (minutes) before bed.
-Call us on 020 7946 0123 to book. On call 0900-1700. Call 1000 to 2000 people.
-[Phone: 555 0101](https://example.org)`;
-
 const RECORDS = [
   ...Array.from({ length: 20 }, (_, index) => ({ key: `asthma/${index}`, title: `Asthma ${index}`, value: "Text" })),
-  { key: "links", value: `[${"A long link. ".repeat(60)}](tel:5550100)` },
+  { key: "links", value: `[${"A long link. ".repeat(60)}](tel:5550100)`, value_format: "markdown" },
   { key: "clinic", value: JSON.stringify(CLINIC) },
-  { key: "clinic-text", value: CLINIC_TEXT },
   { key: "chromium", title: "Measles chromium", value: "Text" },
   { key: "firefox", title: "Mumps firefox", value: "Text" },
 ];
@@ -50,18 +44,6 @@ async function typeAndErase({ page }: Reader, selector: string): Promise<void> {
 
 function listFieldValues({ page }: Reader): Promise<string[]> {
   return page.$$eval("input", (inputs) => inputs.map(({ value }) => value));
-}
-
-/** Opens the warning of each link in the guide, and returns the URLs that it offers. */
-function listLinkUrls({ page }: Reader): Promise<string[]> {
-  return page.$$eval("#guide-text a", (links) =>
-    links.map((link) => {
-      link.click();
-      const url = document.querySelector<HTMLAnchorElement>("dialog[open] a")?.href ?? "";
-      document.getElementById("link-cancel")?.click();
-      return url;
-    }),
-  );
 }
 
 describe("navigation in the page", () => {
@@ -157,21 +139,14 @@ describe("navigation in the page", () => {
         assert.match(await reader.getText("#status"), /^This guide has been removed/);
       });
 
-      test("links labelled phone numbers, and no dose or identifier", async () => {
+      test("links the URLs of a JSON record, and no bare number", async () => {
         const reader = getReader();
         await reader.openKey("clinic");
-        assert.deepEqual(
-          await listLinkUrls(reader),
-          ["3347938701", "3347938702", "+442079460000", "999", "0800123456", "0800123456"].map(
-            (digits) => `tel:${digits}`,
-          ),
-        );
+        assert.deepEqual(await reader.listLinkUrls(), ["tel:0800123457", "https://example.org/"]);
         await reader.checkAppearance("phone-numbers");
         await reader.clickElement("#guide-text a");
         assert.equal(await reader.getText("#link-heading > :not([hidden])"), "A call is not private");
         await reader.checkAppearance("call");
-        await reader.openKey("clinic-text");
-        assert.deepEqual(await listLinkUrls(reader), ["tel:0800123457", "tel:02079460123", "https://example.org/"]);
       });
     },
   );

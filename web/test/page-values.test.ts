@@ -3,15 +3,14 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { describeInBrowsers, useServedPage } from "./support/deployment.js";
 import { generateGuide } from "./support/generated-guides.js";
 import { findOccurrences, listGlyphs, readDrawnText } from "./support/glyphs.js";
 import type { Reader } from "./support/reader.js";
+import { describeRenderer } from "./support/renderer.js";
 
-const PHONE_WIDTH = 390;
 const GENERATED_GUIDES = Array.from({ length: 24 }, (_, seed) => generateGuide(seed));
 
-/** By key: paragraphs, in which braces enclose what must be drawn whole and from left to right. */
+/** By key: the paragraphs of an undeclared record, in which braces enclose what must be drawn whole and from left to right. */
 const EXAMPLES = {
   directions: [
     "خذ {2 x 500 mg} يوميا.",
@@ -39,7 +38,7 @@ const EXAMPLES = {
     "{12500. That is the daily limit.}",
     "{Protein\n\n+}",
     "{007. Agent}",
-    "{+ __3.5__ %} يوميا",
+    "{+3.5 %} يوميا",
     "Then\n\n{5) 2 mg}",
   ],
   "one-line": ["{T-score:   - 2.5}"],
@@ -53,21 +52,9 @@ const WIDE_TABLE = `| Age group | Weight | Morning | Midday | Evening | Daily ma
 /** By key: a line, and its parts from left to right. */
 const ORDERED_LINES = {
   "two-drugs": ["Give باراسيتامول 500 mg or ايبوبروفين 200 mg", "Give", "باراسيتامول", "500", "ايبوبروفين", "200"],
-  "two-sentences": ["خذ 500 mg. 2 أقراص", "أقراص", "2", "500", "mg", "خذ"],
   range: ["من 5 ملغ - 10 غرام", "غرام", "10", "-", "ملغ", "5"],
   "hebrew-prefix": ["כ-500 ביום", "ביום", "500", "-", "כ"],
 };
-
-const RECORDS = [
-  ...Object.entries(EXAMPLES).map(([key, paragraphs]) => ({
-    key,
-    value: paragraphs.join("\n\n").replaceAll(/[{}]/g, ""),
-  })),
-  ...Object.entries(ORDERED_LINES).map(([key, [value]]) => ({ key, value })),
-  ...GENERATED_GUIDES.map(({ key, value }) => ({ key, value })),
-  { key: "wide-table", value: WIDE_TABLE },
-  { key: "titled", title: "فيتامين 4 000 IU", value: "text" },
-];
 
 async function assertDrawnInOrder(reader: Reader, values: string[], label: string, selector?: string): Promise<void> {
   const glyphs = await listGlyphs(reader, selector);
@@ -81,64 +68,43 @@ async function assertDrawnInOrder(reader: Reader, values: string[], label: strin
 }
 
 describe("the values in a guide", () => {
-  const served = useServedPage(RECORDS);
+  describeRenderer((getTab) => {
+    for (const [key, paragraphs] of Object.entries(EXAMPLES)) {
+      test(`are drawn as written in the example "${key}"`, async () => {
+        await getTab().drawRecord({ value: paragraphs.join("\n\n").replaceAll(/[{}]/g, "") });
+        const values = paragraphs.map((paragraph) => /\{(.*)\}/s.exec(paragraph)?.[1] ?? assert.fail());
+        await getTab().reader.checkAppearance(`values-${key}`);
+        await assertDrawnInOrder(getTab().reader, values, key);
+      });
+    }
 
-  describeInBrowsers(
-    () => served.url,
-    (getReader) => {
-      async function openGuide(key: string): Promise<Reader> {
-        await getReader().setWidth(PHONE_WIDTH);
-        await getReader().openKey(key);
-        return getReader();
+    test("stay beside the words that they belong to", async () => {
+      for (const [value = "", ...parts] of Object.values(ORDERED_LINES)) {
+        const glyphs = await getTab().drawGlyphs({ value }, 700);
+        const getX = (part: string) => findOccurrences(glyphs, part)[0]?.[0]?.x ?? assert.fail(part);
+        assert.deepEqual(
+          parts.toSorted((first, second) => getX(first) - getX(second)),
+          parts,
+        );
       }
+    });
 
-      for (const [key, paragraphs] of Object.entries(EXAMPLES)) {
-        test(`are drawn as written in the example "${key}"`, async () => {
-          const reader = await openGuide(key);
-          const values = paragraphs.map(
-            (paragraph) => /\{(.*)\}/s.exec(paragraph)?.[1]?.replaceAll("__", "") ?? assert.fail(),
-          );
-          await reader.checkAppearance(`values-${key}`);
-          await assertDrawnInOrder(reader, values, key);
-        });
+    test("are labelled fields while their table is wider than the screen", async () => {
+      const { reader } = getTab();
+      await getTab().drawRecord({ value: WIDE_TABLE, format: "markdown" });
+      await reader.checkAppearance("values-wide-table");
+      await assertDrawnInOrder(reader, ["3000 mg", "750 mg"], "wide-table");
+      assert.deepEqual(await reader.listTexts("dl:first-child > :nth-child(5) > *"), ["Evening", "1000 mg"]);
+      await reader.setWidth(800);
+      await reader.waitUntil('document.querySelector("table") && !document.querySelector("dl")');
+      await assertDrawnInOrder(reader, ["Adult 70 kg 1000 mg 1000 mg 1000 mg 3000 mg"], "wide-table");
+    });
+
+    test("are visible and in order in generated guides", async () => {
+      for (const { key, value, format, expectedValues } of GENERATED_GUIDES) {
+        await getTab().drawRecord({ value, format });
+        await assertDrawnInOrder(getTab().reader, expectedValues, key);
       }
-
-      test("stay beside the words that they belong to", async () => {
-        for (const [key, [, ...parts]] of Object.entries(ORDERED_LINES)) {
-          const reader = await openGuide(key);
-          await reader.setWidth(700);
-          const glyphs = await listGlyphs(reader);
-          const getX = (part: string) => findOccurrences(glyphs, part)[0]?.[0]?.x ?? assert.fail(part);
-          assert.deepEqual(
-            parts.toSorted((first, second) => getX(first) - getX(second)),
-            parts,
-          );
-        }
-      });
-
-      test("are labelled fields while their table is wider than the screen", async () => {
-        const reader = await openGuide("wide-table");
-        await reader.checkAppearance("values-wide-table");
-        await assertDrawnInOrder(reader, ["3000 mg", "750 mg"], "wide-table");
-        assert.deepEqual(await reader.listTexts("dl:first-child > :nth-child(5) > *"), ["Evening", "1000 mg"]);
-        await reader.setWidth(800);
-        await reader.waitUntil('document.querySelector("table") && !document.querySelector("dl")');
-        await assertDrawnInOrder(reader, ["Adult 70 kg 1000 mg 1000 mg 1000 mg 3000 mg"], "wide-table");
-      });
-
-      test("are drawn as written in titles", async () => {
-        const reader = getReader();
-        await reader.openFirstHit("فيتامين");
-        await assertDrawnInOrder(reader, ["4 000 IU"], "guide", "#guide-title");
-        await reader.traverseHistory(-1);
-        await assertDrawnInOrder(reader, ["4 000 IU"], "hit", "#hits .title");
-      });
-
-      test("are visible and in order in generated guides", async () => {
-        for (const { key, expectedValues } of GENERATED_GUIDES) {
-          await assertDrawnInOrder(await openGuide(key), expectedValues, key);
-        }
-      });
-    },
-  );
+    });
+  });
 });

@@ -25,6 +25,8 @@ enum Command {
     Search(commands::search::Arguments),
     /// Serve or export the readers' web page.
     Web(commands::web::Arguments),
+    /// Show a file in a browser as readers will see it.
+    Preview(commands::web::preview::Arguments),
     /// Insert or replace one record.
     Put(commands::put::Arguments),
     /// Delete one record.
@@ -88,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Get(arguments) => commands::get::run(arguments),
         Command::Search(arguments) => commands::search::run(arguments),
         Command::Web(arguments) => commands::web::run(arguments),
+        Command::Preview(arguments) => commands::web::preview::run(arguments),
         Command::Put(arguments) => commands::put::run(arguments),
         Command::Delete(arguments) => commands::delete::run(arguments),
         Command::Declare(arguments) => commands::declare::run(arguments),

@@ -17,13 +17,17 @@ export async function runTpir(...parameters: string[]): Promise<string> {
 }
 
 /** Starts `tpir web serve` on a free port. */
-export async function servePage(configFile: string): Promise<{ url: string; stop: () => void }> {
-  const parameters = ["web", "serve", "--config", configFile, "--assets", "dist/site", "--listen", "127.0.0.1:0"];
+export function servePage(configFile: string): Promise<{ url: string; stop: () => void }> {
+  return startPageServer("web", "serve", "--config", configFile);
+}
+
+export async function startPageServer(...command: string[]): Promise<{ url: string; stop: () => void }> {
+  const parameters = [...command, "--assets", "dist/site", "--listen", "127.0.0.1:0"];
   const server = spawn(TPIR, parameters, { stdio: ["ignore", "pipe", "inherit"] });
   for await (const line of createInterface(server.stdout)) {
     return { url: line.slice(line.indexOf("http://")), stop: () => server.kill() };
   }
-  throw new Error("tpir web serve exited before it printed its URL");
+  throw new Error(`tpir ${command.join(" ")} exited before it printed its URL`);
 }
 
 export class TestCluster {
@@ -46,9 +50,9 @@ export class TestCluster {
     return cluster;
   }
 
-  /** Returns the version that holds the edit. */
-  async putRecord(key: string, title: string, value: string): Promise<bigint> {
-    const valueFile = join(this.temporaryDirectory, "value");
+  /** Returns the version that holds the edit. The extension of `fileName` declares the format. */
+  async putRecord(key: string, title: string, value: string, fileName = "value"): Promise<bigint> {
+    const valueFile = join(this.temporaryDirectory, fileName);
     await writeFile(valueFile, value);
     const editorFile = join(this.#clusterDirectory, "editor.toml");
     const output = await runTpir("put", key, "--title", title, "--file", valueFile, "--config", editorFile, "--json");
@@ -56,8 +60,8 @@ export class TestCluster {
   }
 
   /** Also waits until the operators serve the edit. */
-  async putVisibleRecord(key: string, title: string, value: string): Promise<void> {
-    const version = await this.putRecord(key, title, value);
+  async putVisibleRecord(key: string, title: string, value: string, fileName?: string): Promise<void> {
+    const version = await this.putRecord(key, title, value, fileName);
     await runTpir("get", key, "--min-version", String(version), "--config", this.configFile);
   }
 

@@ -1,4 +1,4 @@
-// Seeded guides in which the context of a value, a cell or a phone number suggests a reading that its source lacks.
+// Seeded guides in which the context of a value or a cell suggests a reading that its source lacks.
 
 import { createItemPicker } from "./random.js";
 
@@ -27,33 +27,13 @@ const SPACED_VALUES = [
 ];
 const HYPHENATED_VALUES = ["1 - #", "- # °C", "-.#", "-#", "5-#", "# O-", "# (Rh-)", "# +/-"];
 const PROSE_WORDS = ["take", "one", "tablet", "with", "water", "before", "breakfast", "and", "never", "two"];
-const PHONE_GROUPS = [
-  ["116", "117"],
-  ["555", "123", "4567"],
-  ["1", "800", "222", "1222"],
-  ["03", "1234567"],
-];
-const PHONE_SEPARATORS = [" ", "-", ".", ". ", ", ", " - ", "\n", "\u00ad", "/"];
-const PHONE_SUFFIXES = [
-  "",
-  ".",
-  " (free)",
-  ", or write",
-  " 10 to midnight",
-  " 10 or later",
-  ", 90210-1234",
-  "; 01.01.2027",
-];
-
 export interface GeneratedContext {
-  /** Each line has one value, which must be drawn as `expectedValue` from left to right. */
+  /** Each line has one value, which must be drawn as `expectedValue`, from left to right and then downwards. */
   lines: { text: string; expectedValue: string }[];
   /** Each row has one empty cell, and a last cell without a heading. */
   schedule: { text: string; rows: string[][] };
-  /** Lines with stray white space. `hasAlignment` says that it is wider than two spaces. */
-  prose: { text: string; hasAlignment: boolean };
-  /** Paragraphs, each with the only digits that its link may dial. */
-  phones: { text: string; digits: string }[];
+  /** Lines with stray white space. */
+  prose: string;
 }
 
 export function generateContext(seed: number): GeneratedContext {
@@ -87,17 +67,9 @@ export function generateContext(seed: number): GeneratedContext {
     Array.from({ length: pickItem([3, 5, 7]) }, () => pickItem(PROSE_WORDS)).join(" ");
   const proseLines = [2, 3].map((clauseCount) => Array.from({ length: clauseCount }, generateClause).join(`,${gap}`));
 
-  const phones = Array.from({ length: 30 }, () => {
-    const groups = pickItem(PHONE_GROUPS);
-    const letters = pickItem(["", "", "", " (TALK)", "-TALK"]);
-    const text = `Phone: ${groups.join(pickItem(PHONE_SEPARATORS))}${letters}${pickItem(PHONE_SUFFIXES)}`;
-    return { text, digits: groups.join("") + (letters && "8255") };
-  });
-
   return {
     lines,
     schedule: { text: rows.map(formatRow).join("\n"), rows },
-    prose: { text: `${proseLines.join("\n")} **today**`, hasAlignment: gap !== "  " },
-    phones,
+    prose: proseLines.join("\n"),
   };
 }

@@ -20,8 +20,7 @@ export interface GeneratedLayout {
   titleParts: Part[];
   /** The first row is the header. An empty string is an empty cell. */
   table: string[][];
-  /** The text of `table`, if its rows have different numbers of tabs. */
-  raggedSource: string | undefined;
+  format: "text" | "markdown" | "json";
 }
 
 const WORDS = {
@@ -49,7 +48,7 @@ const NUMBER_FORMS = [
   "≥ #",
 ];
 const UNITS = ["", "", " mg", "mg", " mg/5 mL", " °C", "%", " IU", "+", "⁺"];
-const OTHER_VALUES = ["1 : #", "adrenaline 1 : #", "B#–", "K#⁻", "+972 3 # 4567", "# 1/2"];
+const OTHER_VALUES = ["1:#", "adrenaline 1:#", "B#–", "K#⁻", "+972 3 # 4567", "# 1/2"];
 const SEPARATORS = [" – ", " - ", " — ", " = ", "=", " | ", "|", "\t", "  ", ": ", ", ", "; ", "\u00a0– ", " • "];
 const LINE_SEPARATORS = ["\n", "\r\n", "\r", "\v", "\f", "\u0085", "\u2028", "\u2029"];
 const LINE_PREFIXES = ["## ", "* ", "1. "];
@@ -57,16 +56,14 @@ const LINE_COUNT = 8;
 const COLUMN_WIDTH = 24;
 
 const padCells = (row: string[]): string => row.map((cell) => cell.padEnd(COLUMN_WIDTH)).join("");
+/** Only the last is Markdown syntax. In Markdown, the others are in a code fence. */
 const TABLE_FORMATS: ((rows: string[][]) => string[])[] = [
   (rows) => rows.map((row) => row.join("\t")),
-  (rows) => rows.map((row) => row.join("\t").trimEnd()),
-  (rows) => rows.map((row) => row.join(" | ")),
-  (rows) => rows.map((row) => `|${row.join("|")}|`),
   (rows) => rows.map(padCells),
   (rows) => rows.map((row) => `    ${padCells(row)}`),
-  (rows) => ["```", ...rows.flatMap((row) => [padCells(row), ""]), "```"],
+  (rows) => rows.flatMap((row) => [padCells(row), ""]),
+  (rows) => rows.map((row) => `| ${row.map((cell) => cell.padEnd(COLUMN_WIDTH)).join(" | ")} |`),
   (rows) => rows.map((row, index) => `| ${row.join(" | ")} |${index === 0 ? "\n|---|---|---|" : ""}`),
-  (rows) => rows.map((row, index) => `${row.join(" | ")}${index === 0 ? "\n--- | --- | ---" : ""}`),
 ];
 
 export function generateLayout(seed: number): GeneratedLayout {
@@ -97,8 +94,8 @@ export function generateLayout(seed: number): GeneratedLayout {
       .join("")
       .trim();
 
-  const format = (["text", "markdown", "json"] as const)[seed % 3];
-  // Consecutive lines with column separators are a table.
+  const format = (["text", "markdown", "json"] as const)[seed % 3] ?? "text";
+  // Such separators give the lines of a text a fixed width, at which they need not fit the screen.
   const lineSeparators = format === "text" ? SEPARATORS.filter((text) => !/[|\t]| {2}/.test(text)) : SEPARATORS;
   const lines = Array.from({ length: LINE_COUNT }, () => generateLine(lineSeparators));
   const table = [[pickItem(["", words[0] ?? ""]), ...words.slice(1, 3)]];
@@ -106,15 +103,17 @@ export function generateLayout(seed: number): GeneratedLayout {
     const emptyIndex = label ? pickItem([0, 1, 2, 2]) : 2;
     table.push([label, ...[0, 1].map((index) => (index === emptyIndex ? "" : generateQuantity()))]);
   }
-  const tableLines = TABLE_FORMATS[Math.floor(seed / 4) % TABLE_FORMATS.length]?.(table) ?? [];
-  const tableText = tableLines.join(pickItem(LINE_SEPARATORS));
-  const isRagged = new Set(tableLines.map((line) => line.split("\t").length)).size > 1;
+  const formatIndex = Math.floor(seed / 4) % (TABLE_FORMATS.length - Number(format !== "markdown"));
+  const isFenced = format === "markdown" && formatIndex < TABLE_FORMATS.length - 1;
+  // In a code fence, a tab advances to the next stop of an editor.
+  const tableLines = TABLE_FORMATS[isFenced ? Math.max(1, formatIndex) : formatIndex]?.(table) ?? [];
+  const tableText = tableLines.join(format === "markdown" && !isFenced ? "\n" : pickItem(LINE_SEPARATORS));
   const texts = lines.map(joinParts);
   const formatText = (): string => {
     if (format === "json") return JSON.stringify({ lines: texts, table: tableText });
     const addLine = (text: string): string =>
       format === "text" ? text + pickItem(LINE_SEPARATORS) : `${pickItem(LINE_PREFIXES)}${text}\n\nNext\n\n`;
-    return `${texts.map(addLine).join("")}\n\nTable\n\n${tableText}`;
+    return `${texts.map(addLine).join("")}\n\nTable\n\n${isFenced ? `~~~\n${tableText}\n~~~` : tableText}`;
   };
   const titleParts = generateLine(SEPARATORS);
   const direction = script === "latin" ? "ltr" : "rtl";
@@ -126,6 +125,6 @@ export function generateLayout(seed: number): GeneratedLayout {
     lines,
     titleParts,
     table,
-    raggedSource: isRagged ? tableLines.join("\n") : undefined,
+    format,
   };
 }

@@ -46,7 +46,11 @@ export function generateSequence(seed: number, direction: Direction): Item[] {
   return kinds.map((kind, index) => {
     const text = pickItem(ITEM_FORMS[kind]).replace("#", String(11 + index));
     const precedesDigits = /\d$/.test(text) && kinds[index + 1] === "number";
-    const separator = pickItem(precedesDigits ? SPACED_SEPARATORS : [...SPACED_SEPARATORS, ...JOINING_SEPARATORS]);
+    // A slash makes one quantity of two, such as `120 mg/5 ml`.
+    const joiners = JOINING_SEPARATORS.filter(
+      (text) => text !== "/" || kind !== "number" || kinds[index + 1] !== "number",
+    );
+    const separator = pickItem(precedesDigits ? SPACED_SEPARATORS : [...SPACED_SEPARATORS, ...joiners]);
     return { kind, text, separator: index + 1 < kinds.length ? separator : "" };
   });
 }
@@ -54,28 +58,28 @@ export function generateSequence(seed: number, direction: Direction): Item[] {
 const ROW_FORMATS: ((row: string[]) => string)[] = [
   (row) => row.join("\t"),
   (row) => row.map((cell) => cell.padEnd(12)).join(""),
-  (row) => `| ${row.join(" | ")} |`,
+  (row) => `| ${row.map((cell) => cell.padEnd(9)).join(" | ")} |`,
+  (row) => row.map((cell) => cell.padEnd(40)).join(""),
 ];
 const INTERRUPTIONS = ["\n\n", "\n\n## Other\n\nTake with food.\n\n", "\n\nTake with food.\nNever crush.\n"];
 
-/** Returns a table in each format, with rows in each format after each interruption. Only "Adults" has "4000 mg". */
+/** Returns a text in each format, with rows after each interruption. Only "Adults" has "4000 mg". */
 export function listDetachedRowGuides(): string[] {
-  const pickItem = createItemPicker("detached-rows");
-  const rows = [
+  const table = [
     ["Drug", "Children", "Adults"],
     ["Ibuprofen", "200 mg", "600 mg"],
   ];
-  const tables = [
-    ...ROW_FORMATS.map((formatRow) => rows.map(formatRow).join("\n")),
-    rows.map((row) => `| ${row.join(" | ")} |`).join("\n|---|---|---|\n"),
+  const detachedTables = [
+    [["Aspirin", "", "4000 mg"]],
+    [["", "", "4000 mg"]],
+    [
+      ["Aspirin", "", "4000 mg"],
+      ["Naproxen", "250 mg", "750 mg"],
+    ],
   ];
-  return tables.flatMap((table) =>
-    ROW_FORMATS.flatMap((formatRow) =>
-      INTERRUPTIONS.map((interruption) => {
-        const row = [pickItem(["Aspirin", "Aspirin", ""]), "", "4000 mg"];
-        const detachedRows = pickItem([[row], [row], [row, ["Naproxen", pickItem(["", "250 mg"]), "750 mg"]]]);
-        return table + interruption + detachedRows.map(formatRow).join("\n");
-      }),
+  return ROW_FORMATS.flatMap((formatRow) =>
+    INTERRUPTIONS.flatMap((interruption) =>
+      detachedTables.map((rows) => table.map(formatRow).join("\n") + interruption + rows.map(formatRow).join("\n")),
     ),
   );
 }

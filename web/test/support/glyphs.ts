@@ -18,6 +18,7 @@ export function listGlyphs(reader: Reader, selector = "#guide-text"): Promise<Gl
     const walker = document.createTreeWalker(root, NodeFilter.SHOW_TEXT);
     while (walker.nextNode()) {
       const node = walker.currentNode as Text;
+      if (node.parentElement?.matches(".scroll-notice")) continue;
       let [minX, maxX] = [0, document.documentElement.clientWidth];
       for (let element = node.parentElement; element; element = element.parentElement) {
         if (getComputedStyle(element).overflowX === "visible") continue;

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import axe from "axe-core";
 import type { BrowserContext, Page } from "puppeteer-core";
+import { waitUntil } from "./server.js";
 
 const PHONE_VIEWPORT = { width: 360, height: 720, deviceScaleFactor: 2 };
 const MAX_DOUBLE_TAP_INTERVAL_MS = 500;
@@ -112,10 +113,27 @@ export class Reader {
     await this.waitForOutcome();
   }
 
+  /** Repeats the lookup, because the page may read a version from before the guide's edit. */
+  async waitForGuide(key: string): Promise<void> {
+    await waitUntil(() => this.openKey(key).then(() => this.isVisible("#guide")));
+  }
+
   async openFirstHit(term: string): Promise<void> {
     await this.searchTitles(term);
     await this.clickElement("#hits button");
     await this.waitForOutcome();
+  }
+
+  /** Opens the warning of each link in the guide, and returns the URLs that it offers. */
+  listLinkUrls(): Promise<string[]> {
+    return this.page.$$eval("#guide-text a", (links) =>
+      links.map((link) => {
+        link.click();
+        const url = document.querySelector<HTMLAnchorElement>("dialog[open] a")?.href ?? "";
+        document.getElementById("link-cancel")?.click();
+        return url;
+      }),
+    );
   }
 
   /** Checks accessibility and width. Also saves a screenshot if SCREENSHOT_DIRECTORY is set. */

@@ -8,8 +8,8 @@ export const KIDNEY_GUIDE = { key: "guide/kidney", title: "Kidney stones", value
 export const ENGLISH_DOSE = "2 tablets every 8 hours, not more than 6.";
 export const ARABIC_DOSE = "قرصان كل 8 ساعات.";
 
-/** Markdown would drop or change a character in each of these paragraphs. */
-export const LITERAL_PARAGRAPHS = [
+/** Markdown would drop or change a character in each of these paragraphs, so an undeclared record must be text. */
+export const LITERAL_TEXT = [
   "> 38 °C needs a doctor",
   "Take 2~3 tablets every 4~6 hours",
   "The dose is 2*3*4 mg",
@@ -18,7 +18,8 @@ export const LITERAL_PARAGRAPHS = [
   "*Ask first. Barley* is unsafe",
   "[run](javascript:alert(1))",
   "Use <5 mg or >2 mg",
-];
+  "A disorder of the inner ear.    It causes vertigo.",
+].join("\n\n");
 
 const MARKDOWN_GUIDE = `## How to take it
 
@@ -65,17 +66,23 @@ export const RECORDS = [
   { key: "guide/ménière", title: "Ménière’s disease", value: "A disorder of the inner ear.    It causes vertigo." },
   { key: "markup", title: `Markup ${MARKUP}`, value: MARKUP },
   { key: "binary", value_base64: Buffer.from(BINARY_VALUE).toString("base64") },
-  { key: "guide/paracetamol", title: "Paracetamol", value: MARKDOWN_GUIDE },
-  { key: "literal", value: LITERAL_PARAGRAPHS.join("\n\n") },
-  { key: "nested-list", value: `${"- ".repeat(1500)}end` },
-  { key: "indented-list", value: Array.from({ length: 40 }, (_, depth) => `${"  ".repeat(depth)}- end`).join("\n") },
+  { key: "guide/paracetamol", title: "Paracetamol", value: MARKDOWN_GUIDE, value_format: "markdown" },
+  { key: "literal", value: LITERAL_TEXT },
+  { key: "nested-list", value: `${"- ".repeat(1500)}end`, value_format: "markdown" },
+  {
+    key: "indented-list",
+    value: Array.from({ length: 40 }, (_, depth) => `${"  ".repeat(depth)}- end`).join("\n"),
+    value_format: "markdown",
+  },
   { key: "nested-json", value: `${"[".repeat(1500)}"end"${"]".repeat(1500)}` },
   { key: "clinic", title: "Riverside Clinic", value: CLINIC },
   {
     key: "guide/bilingual",
     title: "جرعة الباراسيتامول",
+    value_format: "markdown",
     value: `${ARABIC_DOSE}\n${ENGLISH_DOSE}\n\n- ${ARABIC_DOSE}\n- ${ENGLISH_DOSE}\n\n| العمر | الجرعة |\n|---|---|\n| ${ARABIC_DOSE} | ${ENGLISH_DOSE} |`,
   },
+  { key: "guide/vitamin", title: "فيتامين 4 000 IU", value: "Colecalciferol بجرعة", value_language: "ar" },
   { key: "hospital/dothan", title: "Memorial Hospital", value: "Dothan" },
   { key: "hospital/salem", title: "Memorial  Hospital", value: "Salem" },
   { key: "hospital/park", title: "Memorial Hospital Park", value: "Park" },

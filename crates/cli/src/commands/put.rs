@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tpir_editor::{ApiError, DeclarationArgs};
+use tpir_editor::{ApiError, DeclarationArgs, ReadingOrderCheck};
 use tpir_protocol::declaration::{DeclarationChanges, Declared};
 use tpir_protocol::edit::{ErrorCode, HintChanges, Operation, Precondition};
 use tpir_table::{Declaration, MAX_TITLE_BYTES, MAX_VALUE_BYTES, SearchHints, TableError, ValueFormat};
@@ -80,6 +80,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let format = arguments.file.as_deref().and_then(find_extension_format).map(|format| Declared(Some(format)));
     let declaration = arguments.declaration.to_changes().with_defaults(DeclarationChanges { format, language: None });
     hints.apply_to(&SearchHints::default()).validate_with(declaration.apply_to(Declaration::default()))?;
+    warn_of_reading_order(&arguments.key, &value, declaration.apply_to(Declaration::default()));
     let operation = match arguments.title {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),
         title => Operation::put(arguments.key, title, value),
@@ -107,7 +108,13 @@ pub fn find_extension_format(path: &Path) -> Option<ValueFormat> {
     }
 }
 
-fn read_value(path: &Path) -> Result<Vec<u8>> {
+pub fn warn_of_reading_order(name: &str, value: &[u8], declaration: Declaration) {
+    let mut check = ReadingOrderCheck::default();
+    check.check_value(name, value, declaration);
+    check.into_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+}
+
+pub fn read_value(path: &Path) -> Result<Vec<u8>> {
     let source: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
     let mut value = Vec::new();
     source.take(u64::from(MAX_VALUE_BYTES) + 1).read_to_end(&mut value)?;

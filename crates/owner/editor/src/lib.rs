@@ -4,6 +4,7 @@ mod api_client;
 mod import;
 mod indexing;
 mod markup;
+mod reading_order;
 mod replacement_file;
 mod table_file;
 
@@ -14,6 +15,7 @@ pub use import::{
 };
 pub use indexing::index_deferred_records;
 pub use markup::UndeclaredMarkup;
+pub use reading_order::ReadingOrderCheck;
 pub use replacement_file::ReplacementFile;
 pub use table_file::{
     DeclarationArgs, FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter,

@@ -1,5 +1,6 @@
 //! `tpir web`: the readers' page. Whoever serves it can read the keys, so only the table's owner does.
 
+pub mod preview;
 mod server;
 mod site;
 mod translations;
@@ -40,7 +41,10 @@ enum Action {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.action {
-        Action::Serve { site, listen } => crate::runtime::block_on(server::serve_site(Site::load(site)?, listen))?,
+        Action::Serve { site, listen } => {
+            let Site { asset_directory, index_html } = Site::load(site)?;
+            crate::runtime::block_on(server::serve_page(asset_directory, move || Ok(index_html.clone()), listen))?;
+        }
         Action::Export { site, output } => Site::load(site)?.export_files(&output)?,
         Action::Messages(assets) => print!("{}", assets.read_messages()?),
     }

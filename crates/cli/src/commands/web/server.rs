@@ -1,8 +1,10 @@
-//! Serves a [`Site`] on loopback.
+//! Serves the page on loopback.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
@@ -11,19 +13,24 @@ use axum::{Router, middleware};
 use tokio::net::TcpListener;
 use tower_http::services::ServeDir;
 
-use super::site::Site;
-
-pub async fn serve_site(site: Site, address: SocketAddr) -> Result<()> {
+/// Calls `create_html` for each request of the page itself.
+pub async fn serve_page(
+    asset_directory: PathBuf,
+    create_html: impl Fn() -> Result<String> + Clone + Send + Sync + 'static,
+    address: SocketAddr,
+) -> Result<()> {
     ensure!(
         address.ip().is_loopback(),
         "--listen {address} is not a loopback address, and a page sent without TLS can be altered to reveal keys; \
          serve the output of `tpir web export` over HTTPS instead"
     );
-    let index_route = get(Html(site.index_html));
+    let index_route = get(async move || {
+        create_html().map(Html).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
+    });
     let router = Router::new()
         .route("/", index_route.clone())
         .route("/index.html", index_route)
-        .fallback_service(ServeDir::new(site.asset_directory).precompressed_gzip())
+        .fallback_service(ServeDir::new(asset_directory).precompressed_gzip())
         .layer(middleware::map_response(add_headers));
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     println!("Serving the page at http://{}/", listener.local_addr()?);

@@ -13,6 +13,8 @@ use super::translations::{load_translations, read_translation};
 const INDEX_FILE: &str = "index.html";
 const MESSAGES_FILE: &str = "messages.json";
 const MODULE_FILE: &str = "tpir_wasm_bg.wasm";
+const PREVIEW_SCRIPT: &str = "preview.js";
+const PLACEHOLDERS: [&str; 4] = ["%OPERATOR_URLS%", "%TRANSLATIONS%", "%CONFIG%", "%TITLE%"];
 
 #[derive(clap::Args)]
 pub struct SiteArguments {
@@ -37,6 +39,10 @@ pub struct AssetArguments {
 }
 
 impl AssetArguments {
+    pub fn find_directory(self) -> Result<PathBuf> {
+        find_asset_directory(self.assets)
+    }
+
     /// Returns the page's English text, as JSON.
     pub fn read_messages(self) -> Result<String> {
         let path = find_asset_directory(self.assets)?.join(MESSAGES_FILE);
@@ -59,25 +65,20 @@ impl Site {
             Some(directory) => load_translations(&directory, &read_translation(&asset_directory.join(MESSAGES_FILE))?)?,
             None => BTreeMap::new(),
         };
-        let template_path = asset_directory.join(INDEX_FILE);
-        let mut index_html =
-            fs::read_to_string(&template_path).with_context(|| format!("cannot read {}", template_path.display()))?;
-        for (placeholder, text) in [
-            ("%OPERATOR_URLS%", format_operator_urls(&config)?),
-            ("%TRANSLATIONS%", serde_json::to_string(&translations)?),
-            ("%CONFIG%", serde_json::to_string(&config)?),
-            ("%TITLE%", arguments.title),
-        ] {
-            ensure!(
-                index_html.contains(placeholder),
-                "{} has no {placeholder}; run web/build.sh of this version of tpir",
-                template_path.display()
-            );
-            // Escaping `%` keeps an operator's name from forming a later placeholder.
-            let html = html_escape::encode_double_quoted_attribute(&text).replace('%', "&#37;");
-            index_html = index_html.replace(placeholder, &html);
-        }
-        Ok(Self { asset_directory, index_html })
+        let (operator_urls, translations) = (format_operator_urls(&config)?, serde_json::to_string(&translations)?);
+        let texts = [operator_urls, translations, serde_json::to_string(&config)?, arguments.title];
+        Ok(Self { index_html: fill_template(&asset_directory, texts)?, asset_directory })
+    }
+
+    /// Returns the page that shows `record_json`, which web/page/preview.ts reads, and that contacts no operator.
+    pub fn create_preview_html(asset_directory: &Path, record_json: String) -> Result<String> {
+        ensure!(
+            asset_directory.join(PREVIEW_SCRIPT).is_file(),
+            "{} has no {PREVIEW_SCRIPT}; run web/build.sh of this version of tpir",
+            asset_directory.display()
+        );
+        let html = fill_template(asset_directory, [String::new(), "{}".into(), record_json, "Preview".into()])?;
+        Ok(html.replacen("src=\"main.js\"", &format!("src=\"{PREVIEW_SCRIPT}\""), 1))
     }
 
     pub fn export_files(&self, output_directory: &Path) -> Result<()> {
@@ -94,6 +95,24 @@ impl Site {
         }
         fs::write(output_directory.join(INDEX_FILE), &self.index_html)
     }
+}
+
+/// `texts` replace [`PLACEHOLDERS`].
+fn fill_template(asset_directory: &Path, texts: [String; 4]) -> Result<String> {
+    let template_path = asset_directory.join(INDEX_FILE);
+    let mut index_html =
+        fs::read_to_string(&template_path).with_context(|| format!("cannot read {}", template_path.display()))?;
+    for (placeholder, text) in PLACEHOLDERS.into_iter().zip(texts) {
+        ensure!(
+            index_html.contains(placeholder),
+            "{} has no {placeholder}; run web/build.sh of this version of tpir",
+            template_path.display()
+        );
+        // Escaping `%` keeps an operator's name from forming a later placeholder.
+        let html = html_escape::encode_double_quoted_attribute(&text).replace('%', "&#37;");
+        index_html = index_html.replace(placeholder, &html);
+    }
+    Ok(index_html)
 }
 
 /// Returns the sources of the Content Security Policy's `connect-src` directive.

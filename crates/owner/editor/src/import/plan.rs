@@ -15,7 +15,7 @@ use tpir_table::{Declaration, SearchHints, ValueFormat};
 
 use crate::markup::{UndeclaredMarkup, find_markup};
 use crate::table_file::TableRow;
-use crate::{ApiClient, ApiError, RecordLocation, TableFile};
+use crate::{ApiClient, ApiError, ReadingOrderCheck, RecordLocation, TableFile};
 
 /// What the history stores for an edit besides the key and the previous value.
 const HISTORY_ENTRY_BYTES: u64 = 100;
@@ -126,7 +126,10 @@ impl ScannedFile {
     /// Validates and hashes every record. `report_progress` receives the offset reached in the file.
     pub fn new(file: &TableFile, max_value_bytes: u32, report_progress: impl Fn(u64)) -> Result<Self> {
         let mut records = HashMap::new();
+        let mut order_check = ReadingOrderCheck::default();
         let summary = file.scan_rows(max_value_bytes, |location, TableRow { record, declaration_changes }| {
+            let declaration = declaration_changes.apply_to(Default::default());
+            order_check.check_value(&String::from_utf8_lossy(&record.key), &record.value, declaration);
             let scanned_record = ScannedRecord {
                 location,
                 title: record.title.as_deref().map(Box::from),
@@ -145,7 +148,7 @@ impl ScannedFile {
         for record in records.values_mut() {
             record.hint_changes = file.get_hint_changes(record.hint_changes.apply_to(&SearchHints::default()));
         }
-        Ok(Self { warnings: summary.warnings, records })
+        Ok(Self { warnings: [summary.warnings, order_check.into_warnings()].concat(), records })
     }
 
     /// Fails if a key is outside `scope`, which the error calls `scope_name`.

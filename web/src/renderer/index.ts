@@ -1,0 +1,76 @@
+// `tpir-client/renderer`: draws a record in its declared format. It makes no request, and runs nothing of the record.
+
+import { arrangeText } from "./direction.js";
+import { createElement, renameElement } from "./elements.js";
+import { renderHtml } from "./html.js";
+import { renderJson } from "./json.js";
+import { connectLinks } from "./links.js";
+import { convertMarkdown } from "./markdown.js";
+import ENGLISH_MESSAGES from "./messages.json" with { type: "json" };
+import type { RenderableRecord, RendererMessages, RenderOptions } from "./options.js";
+import { fitContent } from "./overflow.js";
+import { renderText } from "./text.js";
+import { declareLanguage } from "./title.js";
+
+export type { RenderableRecord, RendererMessages, RenderOptions } from "./options.js";
+export { renderTitle } from "./title.js";
+
+/**
+ * Replaces the children of `container` with `record`. Returns `false`, and leaves `container` empty, if the value is not
+ * UTF-8. The document needs `tpir-client/renderer.css`.
+ */
+export function renderRecord(container: Element, record: RenderableRecord, options: RenderOptions = {}): boolean {
+  container.replaceChildren();
+  const text = decodeText(record.value);
+  if (text === undefined) return false;
+  const messages = { ...ENGLISH_MESSAGES, ...options.messages };
+  const root = createElement("div", { className: "tpir-record" }, [
+    renderStructure(text, record.format, messages) ?? renderText(text),
+  ]);
+  renumberHeadings(root, record.title, options.headingLevel ?? 2);
+  declareLanguage(root, record.language);
+  arrangeText(root);
+  connectLinks(root, options);
+  container.append(root);
+  fitContent(root, messages);
+  return true;
+}
+
+function decodeText(bytes: Uint8Array): string | undefined {
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Returns `undefined` if `text` is to be shown as stored: it is plain text, invalid JSON, or nested too deeply. */
+function renderStructure(
+  text: string,
+  format: RenderableRecord["format"],
+  messages: RendererMessages,
+): HTMLElement | undefined {
+  if (format === "markdown" || format === "html") {
+    const html = format === "html" ? text : convertMarkdown(text, messages);
+    return html === undefined ? undefined : renderHtml(html, messages);
+  }
+  try {
+    return format === "json" || (!format && /^\s*[[{]/.test(text)) ? renderJson(text, messages) : undefined;
+  } catch {
+    // The JSON parser is recursive, so extreme nesting overflows the stack.
+    return undefined;
+  }
+}
+
+/** Maps the levels in use to consecutive ones from `firstLevel`, so that they continue the outline of the page. */
+function renumberHeadings(root: HTMLElement, title: string | undefined, firstLevel: number): void {
+  const headings = [...root.querySelectorAll("h1, h2, h3, h4, h5, h6")];
+  const [first] = headings;
+  const repeatsTitle = title && first?.childElementCount === 0 && first.textContent?.trim() === title;
+  if (repeatsTitle && root.textContent?.trimStart().startsWith(title)) headings.shift()?.remove();
+  const tagNames = [...new Set(headings.map(({ tagName }) => tagName))].sort();
+  for (const heading of headings) {
+    const rank = tagNames.indexOf(heading.tagName);
+    renameElement(heading, `h${Math.min(6, firstLevel + rank)}`).dataset.rank = String(rank);
+  }
+}

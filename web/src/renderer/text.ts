@@ -1,0 +1,81 @@
+// Draws every character of a text as it is stored. White space decides only the font, and which lines may wrap.
+
+import { normalizeLineSeparators } from "./characters.js";
+import { countColumns, selectTabLayout, type TabLayout } from "./columns.js";
+import { createElement } from "./elements.js";
+import { findDirection, hasRightToLeftText } from "./grammar.js";
+
+/** Captures the white space that may put the next character in a column. */
+const GAP_PATTERN = /( *\t[ \t]*| {2,})/;
+/** A gap that is not the double space after a sentence, the space before a bullet, or a paragraph's indentation. */
+const COLUMN_GAP_PATTERN = /(?:\S *\t|[^\s.!?] {2}|\S {3}| \| |^ {9}|^\t)[ \t]*(?![ \t]|[-•] \p{L}|$)/u;
+/** Text that is aligned by eye has its first gap within this many columns, and a longer line without gaps is prose. */
+const PAGE_COLUMN_COUNT = 80;
+/** The last cell of a row may wrap below itself after this many columns. */
+const LAST_CELL_COLUMN_COUNT = 24;
+
+/** With `isCode`, all lines have a fixed-width font and none wraps. */
+export function renderText(text: string, isCode = false): HTMLElement {
+  const lines = normalizeLineSeparators(text).match(/.*\n|.+/g) ?? [];
+  const fixedLines = isCode ? lines.map(() => true) : findFixedLines(lines);
+  const tabLayout = selectTabLayout(lines, isCode);
+  const elements = lines.map((line, index) =>
+    fixedLines[index] ? renderRow(line, tabLayout, isCode) : createElement("div", {}, [line]),
+  );
+  if (!fixedLines.includes(true)) return createElement("div", { className: "tpir-text" }, elements);
+  // A diagram or table without a right-to-left letter was aligned from the left, whatever the record's language.
+  const dir = findDirection(text) && !hasRightToLeftText(text) ? "ltr" : "";
+  return createElement("div", { className: "tpir-text columns", dir }, elements);
+}
+
+/** Returns whether each line is in a paragraph whose columns must stay as stored. One line alone has no columns. */
+function findFixedLines(lines: string[]): boolean[] {
+  const gapOffsets = lines.map((line) => line.trimEnd().search(COLUMN_GAP_PATTERN));
+  const isBlank = (index: number): boolean => !lines[index]?.trim();
+  const hasColumns =
+    gapOffsets.some((offset, index) => offset >= 0 && (gapOffsets[index + 1] ?? -1) >= 0) ||
+    gapOffsets.some((offset, index) => isOnPage(offset) && !(isBlank(index - 1) && isBlank(index + 1))) ||
+    gapOffsets.filter((offset, index) => isOnPage(offset) && isOnPage(lines[index]?.length ?? 0)).length > 1;
+  const fixedLines = lines.map(() => false);
+  for (let start = 0, end = 0; hasColumns && start < lines.length; start = ++end) {
+    while (!isBlank(end)) end++;
+    const paragraph = lines.slice(start, end);
+    const isRow = paragraph.map(
+      (line, index) =>
+        (gapOffsets[start + index] ?? -1) >= 0 || (isOnPage(line.length) && GAP_PATTERN.test(line.trimEnd())),
+    );
+    if (!isRow.includes(true)) continue;
+    for (const [index, line] of paragraph.entries()) fixedLines[start + index] = isRow[index] || isOnPage(line.length);
+  }
+  return fixedLines;
+}
+
+function isOnPage(offset: number): boolean {
+  return offset >= 0 && offset <= PAGE_COLUMN_COUNT;
+}
+
+/** Each cell is a box at its stored column, which neither a fallback font nor the bidirectional algorithm can move. */
+function renderRow(line: string, tabLayout: TabLayout, isCode: boolean): HTMLElement {
+  const content = line.trimEnd();
+  const parts = content.split(GAP_PATTERN);
+  const row = createElement("div", { className: "row" });
+  let [column, tabIndex] = [0, 0];
+  const appendBox = (className: string, text: string, columnCount: number): HTMLElement => {
+    const box = row.appendChild(createElement("span", { className: `cell ${className}`.trim() }, [text]));
+    box.style.setProperty("--column-count", String(columnCount));
+    column += columnCount;
+    return box;
+  };
+  for (const [index, part] of parts.entries()) {
+    if (index % 2 === 1) {
+      for (const gap of part.match(/\t| +/g) ?? []) {
+        if (gap !== "\t") appendBox("gap", gap, gap.length);
+        else appendBox(tabLayout.showsTabs ? "gap tab" : "gap", gap, tabLayout.findStop(column, tabIndex++) - column);
+      }
+    } else if (index === parts.length - 1 && index > 0 && !isCode) {
+      appendBox("last", part, Math.min(countColumns(part), LAST_CELL_COLUMN_COUNT));
+    } else if (part) appendBox("", part, countColumns(part));
+  }
+  appendBox("gap", line.slice(content.length), 0);
+  return row;
+}

@@ -1,0 +1,126 @@
+// HTML, also inside Markdown, keeps its structure, runs no script and requests nothing.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { describe, test } from "node:test";
+import { findOccurrences, isOnSameLine } from "./support/glyphs.js";
+import { listActiveMarkup, PIXEL_URL } from "./support/markup.js";
+import { describeRenderer } from "./support/renderer.js";
+import { startServer, waitUntil } from "./support/server.js";
+
+const SPANNING_TABLE = `<table><caption>Daily doses</caption>
+<tr><th rowspan="2">Medicine<th colspan="2">Children<th colspan="2">Adults
+<tr><th>Morning<th>Evening<th>Morning<th>Evening
+<tr><th rowspan="2">Paracetamol<td>125 mg<td rowspan="2">250 mg<td colspan="2">1000 mg
+<tr><td>60 mg<td>500 mg<td><a href="tel:111">Ask</a>
+</table>`;
+
+describe("an HTML record", () => {
+  describeRenderer((getTab) => {
+    test("has the structure of the sample guide", async () => {
+      const { reader } = getTab();
+      const value = await readFile("test/guides/guide.html", "utf8");
+      await getTab().drawRecord({ value, format: "html", title: "Paracetamol for children" });
+      assert.deepEqual(await reader.listTexts("#guide-text h3"), ["Before you give it", "Dosage"]);
+      assert.deepEqual(await reader.listTexts("tbody tr:last-child td"), ["6 to 23 months", "5 ml", "4 times a day"]);
+      assert.equal((await reader.listTexts("li li")).length, 2);
+      assert.match(await reader.getText("#guide-text"), /38\u00a0°C or above in children >\u00a03 months/);
+      assert.deepEqual(await getTab().listLinks(), [
+        "https://www.example.org/img/syringe.png",
+        "key guides/ibuprofen-children",
+        "tel:08001234567",
+      ]);
+      await reader.checkAppearance("sample-html");
+    });
+
+    test("runs no script and requests no resource, in any format", async (context) => {
+      const { reader, unexpectedRequests } = getTab();
+      const site = await startServer(async (_, response) => void response.end());
+      context.after(() => site.stop());
+      for (const markup of listActiveMarkup(site.url)) {
+        for (const format of ["html", "markdown", "text", "json"] as const) {
+          const value = format === "json" ? JSON.stringify({ [markup]: markup }) : markup;
+          await getTab().drawRecord({ value, format, title: markup });
+          const links = await getTab().listLinks();
+          assert.ok(!links.some((link) => /^(?:javascript|data|vbscript):/i.test(link)), markup);
+          const activeParts = await reader.page.$$eval("#guide *", (elements) =>
+            elements.flatMap((element) => [
+              ...(element.matches("script, style, link, meta, base, form, input, button, svg, iframe, img")
+                ? [element.tagName]
+                : []),
+              ...[...element.attributes]
+                .filter(
+                  ({ name, value }) =>
+                    /^(?:on|src|ping|name)/.test(name) ||
+                    (name === "href" && value !== "#") ||
+                    (name === "style" && value.includes("url")),
+                )
+                .map(({ name }) => name),
+            ]),
+          );
+          assert.deepEqual(activeParts, [], `${format}: ${markup}`);
+        }
+      }
+      assert.deepEqual([site.countConnections(), unexpectedRequests], [0, []]);
+      assert.equal(await reader.page.evaluate("window.hasRun"), undefined);
+      // The same markup does both without the renderer.
+      await reader.page.evaluate(`document.body.innerHTML = ${JSON.stringify(listActiveMarkup(site.url)[0])}`);
+      await reader.waitUntil("window.hasRun");
+      await waitUntil(() => site.countConnections() > 0);
+    });
+
+    test("draws an image that it contains, and says what it cannot draw", async () => {
+      const value = `<img alt="Dot" src="${PIXEL_URL}"><img alt="Chart" src="data:image/svg+xml,<svg/>">
+        <p>Give <math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> tablet<!-- 4 -->.<svg aria-hidden="true"></svg></p>`;
+      for (const format of ["html", "markdown"] as const) {
+        await getTab().drawRecord({ value: value.replace(/\n +/, "\n"), format });
+        await getTab().reader.waitUntil('document.querySelector("#guide-text img").naturalWidth === 1');
+        assert.deepEqual(await getTab().reader.listTexts(".omitted"), ["Image not shown: Chart", "Content not shown"]);
+        assert.match(await getTab().reader.getText("#guide-text"), /Give Content not shown tablet\.$/);
+      }
+    });
+
+    test("keeps apart the digits that its elements separate", async () => {
+      for (const tag of ["section", "center", "form", "header", "address", "fieldset", "div"]) {
+        const glyphs = await getTab().drawGlyphs({ value: `<${tag}>1</${tag}><${tag}>5</${tag}>`, format: "html" });
+        const [first = assert.fail(), second = assert.fail()] = findOccurrences(glyphs, "15")[0] ?? [];
+        assert.ok(!isOnSameLine(first, second), tag);
+      }
+      await getTab().drawRecord({
+        value: "<pre>10<sup>6</sup></pre><strike>5</strike><i hidden>7</i>",
+        format: "html",
+      });
+      assert.deepEqual(await getTab().reader.listTexts("#guide-text :is(sup, s, [hidden])"), ["6", "5", "7"]);
+    });
+
+    test("labels each cell of a wide table with all headings that span it", async () => {
+      const { reader } = getTab();
+      const glyphs = await getTab().drawGlyphs({ value: SPANNING_TABLE, format: "html" }, 320);
+      assert.ok(glyphs.every(({ isVisible }) => isVisible));
+      assert.deepEqual(
+        (await reader.listTexts(".field")).map((text) => text.replaceAll(/\s/g, "")),
+        [
+          ["MedicineParacetamol", "ChildrenMorning125mg", "ChildrenEvening250mg", "AdultsMorningEvening1000mg"],
+          [
+            "MedicineParacetamol",
+            "ChildrenMorning60mg",
+            "ChildrenEvening250mg",
+            "AdultsMorning500mg",
+            "AdultsEveningAsk",
+          ],
+        ].flat(),
+      );
+      assert.match(await reader.getText(".table"), /^Daily doses/);
+      assert.deepEqual(await getTab().listLinks(), ["tel:111"]);
+      await reader.checkAppearance("spanning-table");
+    });
+
+    test("has the direction that its own attributes declare", async () => {
+      await getTab().drawRecord({ value: '<html dir="rtl"><p>Ibuprofen بجرعة<p dir="ltr">بجرعة 5 mg', format: "html" });
+      const directions = await getTab().reader.page.$$eval("#guide-text p", (blocks) =>
+        blocks.map((block) => getComputedStyle(block).direction),
+      );
+      assert.deepEqual(directions, ["rtl", "ltr"]);
+    });
+  });
+});

@@ -1,0 +1,161 @@
+// Markdown is drawn as a reference implementation draws it, except where that would drop or change a part of a dose.
+// MARKDOWN_SEED_COUNT sets the number of generated documents.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { createRequire } from "node:module";
+import { describe, test } from "node:test";
+import { micromark } from "micromark";
+import { gfm, gfmHtml } from "micromark-extension-gfm";
+import { generateMarkdown, OUTLINE_FUNCTION } from "./support/generated-markdown.js";
+import { findOccurrences, isOnSameLine, listGlyphs } from "./support/glyphs.js";
+import { describeRenderer, type RendererTab } from "./support/renderer.js";
+
+const SEED_COUNT = Number(process.env.MARKDOWN_SEED_COUNT ?? 300);
+/** No table becomes fields at this width. */
+const DESKTOP_WIDTH = 1200;
+
+const { tests: SPECIFICATION_EXAMPLES } = createRequire(import.meta.url)("commonmark-spec") as {
+  tests: { markdown: string; html: string; section: string }[];
+};
+
+function readGuide(name: string): Promise<string> {
+  return readFile(`test/guides/${name}`, "utf8");
+}
+
+function convertByReference(source: string): string {
+  const options = { extensions: [gfm({ singleTilde: false })], htmlExtensions: [gfmHtml()] };
+  return micromark(source, { ...options, allowDangerousHtml: true, allowDangerousProtocol: true });
+}
+
+/** Each case is a source and its expected HTML. */
+async function assertDrawnAsHtml(tab: RendererTab, cases: [string, string][]): Promise<void> {
+  await tab.reader.setWidth(DESKTOP_WIDTH);
+  const outlines = (await tab.reader.page.evaluate(`${JSON.stringify(cases)}.map(([value, html]) => {
+    drawRecord({ value, format: "markdown" });
+    const expectedRoot = new DOMParser().parseFromString("<body>" + html, "text/html").body;
+    return [document.getElementById("guide-text"), expectedRoot].map(${OUTLINE_FUNCTION});
+  })`)) as [string, string][];
+  assert.equal(outlines.length, cases.length);
+  const differences = outlines.flatMap(([drawn, expected], index) => {
+    if (drawn === expected) return [];
+    const start = Math.max(0, drawn.split("").findIndex((character, offset) => character !== expected[offset]) - 40);
+    return [{ index, drawn: drawn.slice(start, start + 100), expected: expected.slice(start, start + 100) }];
+  });
+  assert.deepEqual(differences, []);
+}
+
+describe("a Markdown record", () => {
+  describeRenderer((getTab) => {
+    const drawMarkdown = (value: string, width?: number) => getTab().drawGlyphs({ value, format: "markdown" }, width);
+
+    test("is drawn as the reference implementation draws generated documents", async () => {
+      const sources = Array.from({ length: SEED_COUNT }, (_, seed) => generateMarkdown(seed));
+      await assertDrawnAsHtml(
+        getTab(),
+        sources.map((source) => [source, convertByReference(source)]),
+      );
+    });
+
+    test("is drawn as the CommonMark specification's examples without HTML, images and URLs", async () => {
+      const examples = SPECIFICATION_EXAMPLES.filter(({ markdown }) => !/<[a-z/!?]|!\[|:\/\/|@|\d\*\d/i.test(markdown));
+      assert.ok(examples.length > 450);
+      await assertDrawnAsHtml(
+        getTab(),
+        examples.map(({ markdown, html }) => [markdown.replaceAll("→", "\t"), html.replaceAll("→", "\t")]),
+      );
+    });
+
+    test("is drawn as the reference implementation draws the sample guides", async () => {
+      const guides = await Promise.all(
+        ["callouts.md", "guide.md", "guide_arabic.md", "wrapped_doses.md"].map(readGuide),
+      );
+      const sources = guides.map((guide) => guide.replaceAll(/^!\[.*/gm, ""));
+      await assertDrawnAsHtml(
+        getTab(),
+        sources.map((source) => [source, convertByReference(source)]),
+      );
+      for (const [index, value] of guides.entries()) {
+        await drawMarkdown(value);
+        await getTab().reader.checkAppearance(`sample-guide-${index}`);
+      }
+    });
+
+    test("keeps each list number as written, and in view", async () => {
+      await drawMarkdown("1. Check.\n3. Wait.\n1. Repeat.\n\nThen\n\n12500. Limit\n\nThen\n\n5) 2 mg\n\n007. Agent");
+      const items = await getTab().reader.page.$$eval("li", (elements) =>
+        elements.map((item) => ({
+          marker: item.style.listStyleType || `${item.value}.`,
+          margin: item.getBoundingClientRect().left - (item.parentElement?.getBoundingClientRect().left ?? 0),
+        })),
+      );
+      assert.deepEqual(
+        items.map(({ marker }) => marker.replaceAll(/[" ]/g, "")),
+        ["1.", "3.", "1.", "12500.", "5)", "007."],
+      );
+      assert.ok((items[3]?.margin ?? 0) > 60);
+    });
+
+    test("keeps the cells that a row has beyond its header", async () => {
+      for (const prefix of ["", "> "]) {
+        const rows = [
+          "| Age | Dose |",
+          "|---|---|",
+          "| Adults | 1 \\| 2 g | **never** more |",
+          "Child | 250 mg | x | y",
+        ];
+        await drawMarkdown(rows.map((row) => prefix + row).join("\n"), DESKTOP_WIDTH);
+        const expectedCells = ["Adults", "1 | 2 g", "never more", "Child", "250 mg", "x", "y"];
+        assert.deepEqual(await getTab().reader.listTexts("td"), expectedCells);
+      }
+    });
+
+    test("hides front matter, and no text between two rules", async () => {
+      await assertDrawnAsHtml(getTab(), [
+        ["---\r\ntitle: Fever\r\ntags:\r\n  - child\r\n---\r\nRest.", "<p>Rest.</p>"],
+        ["---\n\nTake 5 mg.\n\n---\nRest.", "<hr><p>Take 5 mg.</p><hr><p>Rest.</p>"],
+      ]);
+    });
+
+    test("names its alerts and tasks, and links its footnotes without changing the address", async () => {
+      const { reader } = getTab();
+      await drawMarkdown("> [!WARNING]\n> 4[^a] doses\n\n> [!OTHER]\n\n- [x] Shake\n- [ ] Pour\n\n[^a]: At most.");
+      const quotes = await reader.listTexts("blockquote p");
+      assert.deepEqual(quotes, ["Warning 4[1] doses", "[!OTHER]"]);
+      const taskLabels = await reader.page.$$eval(".task", (boxes) => boxes.map((box) => box.ariaLabel));
+      assert.deepEqual(taskLabels, ["Done", "Not done"]);
+      await reader.checkAppearance("alerts");
+      await reader.page.click("sup a");
+      assert.match(await reader.getText(":focus"), /^\s*At most/);
+      assert.equal(await reader.page.evaluate("location.href.includes('#')"), false);
+    });
+
+    test("is shown as stored if it is nested too deeply to be drawn", async () => {
+      for (const marker of ["- ", "> "]) {
+        const value = `${marker.repeat(1500)}end\n\nNever crush.`;
+        await getTab().drawRecord({ value, format: "markdown" });
+        assert.equal(await getTab().reader.getText("#guide-text"), value);
+      }
+    });
+
+    test("breaks no line inside a number, at any width", async () => {
+      const value = `${await readGuide("wrapped_doses.md")}\nGive **2** 500\n000 IU or 250-500 mg at once.`;
+      for (const format of ["markdown", "text"] as const) {
+        const numbers = ["50 000 IU", "4 000 mg", "-20 °C", "1 1/2", "250-500", "300 000"];
+        if (format === "markdown") numbers.push("2 500 000");
+        await getTab().drawRecord({ value, format });
+        for (let width = 150; width <= 360; width += 7) {
+          await getTab().reader.page.evaluate(`document.getElementById("guide-text").style.width = "${width}px"`);
+          const glyphs = await listGlyphs(getTab().reader);
+          for (const number of numbers) {
+            const occurrences = findOccurrences(glyphs, number);
+            const isWhole = occurrences.every(([first, ...others]) =>
+              others.every((glyph) => first && isOnSameLine(first, glyph)),
+            );
+            assert.ok(occurrences.length > 0 && isWhole, `${number} in ${format} at ${width} px`);
+          }
+        }
+      }
+    });
+  });
+});

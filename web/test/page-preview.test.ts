@@ -1,0 +1,65 @@
+// `tpir preview`, and the warnings that it shares with `put` and `import`.
+
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { runProgram, runTpir, startPageServer, TestCluster, TPIR } from "./support/cluster.js";
+import { describeInBrowsers } from "./support/deployment.js";
+
+const AMBIGUOUS_GUIDE = "# جرعة\n\nالأدرينالين 1 : 1000 فقط\n";
+const WARNING_PATTERN =
+  /warning: "[\w.]+", line 3: "1 : 1000" can be read from either end.*\nwarning: .*<span dir="ltr">/;
+
+let cluster: TestCluster;
+let preview: { url: string; stop: () => void };
+
+function getPath(name: string): string {
+  return join(cluster.temporaryDirectory, name);
+}
+
+describe("an author's checks", () => {
+  before(async () => {
+    cluster = await TestCluster.create([{ key: "a", value: "b" }]);
+    await writeFile(getPath("draft.md"), "");
+    preview = await startPageServer("preview", getPath("draft.md"), "--language", "ar", "--title", "%TITLE% <b>");
+  });
+  after(async () => {
+    preview?.stop();
+    await cluster?.destroy();
+  });
+
+  describeInBrowsers(
+    () => preview.url,
+    (getReader) => {
+      test("preview shows the file's newest content as the page does", async () => {
+        const reader = getReader();
+        await writeFile(getPath("draft.md"), await readFile("test/guides/guide_arabic.md"));
+        await reader.page.reload();
+        assert.equal(await reader.getText("#guide-title"), "%TITLE% <b>");
+        assert.match(await reader.getText("#guide-verification"), /not published/);
+        assert.equal((await reader.listTexts('#guide-text [lang="ar"][dir="rtl"] tr')).length, 4);
+        await reader.checkAppearance("preview");
+        await writeFile(getPath("draft.md"), "**Edited**");
+        await reader.page.reload();
+        assert.equal(await reader.getText("#guide-text strong"), "Edited");
+      });
+    },
+  );
+
+  test("put, import and preview name a line with two readings, and how to mark it", async () => {
+    const [guideFile, tableFile] = [getPath("dose.md"), getPath("doses.jsonl")];
+    await writeFile(guideFile, AMBIGUOUS_GUIDE);
+    await writeFile(tableFile, JSON.stringify({ key: "imported", value: AMBIGUOUS_GUIDE, value_format: "markdown" }));
+    const options = ["--config", cluster.getPath("editor.toml")];
+    assert.match((await runProgram(TPIR, ["put", "dose", "--file", guideFile, ...options])).stderr, WARNING_PATTERN);
+    assert.match((await runProgram(TPIR, ["import", tableFile, ...options])).stderr, WARNING_PATTERN);
+    // The port is in use, so the command ends after its check.
+    const previewOptions = ["--assets", "dist/site", "--listen", new URL(preview.url).host];
+    await assert.rejects(runTpir("preview", guideFile, ...previewOptions), { code: 2, stderr: WARNING_PATTERN });
+    await assert.rejects(runTpir("preview", "absent.md", ...previewOptions), {
+      code: 2,
+      stderr: /cannot read absent\.md/,
+    });
+  });
+});
