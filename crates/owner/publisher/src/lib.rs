@@ -2,6 +2,7 @@
 
 mod api;
 mod build;
+mod bulk_pool;
 mod catch_up;
 mod checked_value;
 mod config;
@@ -12,6 +13,7 @@ mod first_start;
 mod genesis;
 mod history;
 mod index;
+mod index_cache;
 mod leader;
 mod local_table;
 mod metrics;

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub versions: Counter,
     pub relayouts: Counter,
     pub changed_bytes: Counter,
+    pub blocking_index_lists: Counter,
     pub api_requests: Family<[(&'static str, u16); 1], Counter>,
     pub ack_seconds: Histogram,
 }
@@ -49,6 +50,10 @@ impl Metrics {
             versions: add_counter("publisher_versions", "Versions that this replica committed as leader"),
             relayouts: add_counter("publisher_relayouts", "Relayouts that this replica completed as leader"),
             changed_bytes: add_counter("publisher_changed_bytes", "The size of the rows that those versions changed"),
+            blocking_index_lists: add_counter(
+                "publisher_blocking_index_lists",
+                "Search index lists that the leader compressed while no other edit could be committed",
+            ),
             api_requests: node.register_metric(
                 "publisher_api_requests",
                 "Requests to the edit API, by HTTP status",

@@ -2,18 +2,20 @@
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
-use tpir_search::{IndexEdit, Indexer, RecordChange, Vocabulary, is_searchable, update_index};
+use tpir_search::{IndexEdit, Indexer, RecordChange, Vocabulary, is_searchable, update_index_with_cache};
 use tpir_store::View;
 use tpir_table::{
     Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError, ValueFormat,
 };
 
 use crate::index::{MANUAL_WIDTH_KEY, create_unindexed_count_record, read_unindexed_count};
+use crate::index_cache::IndexCache;
 use crate::search_rules::{is_rules_key, read_rules};
 
 /// The limit on the rows that a [`RowCache`] keeps of each matrix.
@@ -38,6 +40,10 @@ pub struct VersionPlan<'a> {
     /// The changes of committed edits that the index does not reflect yet. Updating a list once serves them all.
     pending_changes: Vec<RecordPair>,
     deferred_count: u64,
+    /// Serves and receives the updates of the search index while it is set.
+    pub index_cache: Option<&'a IndexCache>,
+    /// The lists of the search index that this plan has compressed, without those of `index_cache`.
+    pub compressed_list_count: AtomicU64,
     /// Whether [`Self::finish`] copies the search rules and the titles of their pins to the public page.
     pub refreshes_rules: bool,
     pub max_value_bytes: u32,
@@ -113,6 +119,8 @@ impl<'a> VersionPlan<'a> {
             extended_indexer: None,
             pending_changes: Vec::new(),
             deferred_count: 0,
+            index_cache: None,
+            compressed_list_count: AtomicU64::new(0),
             refreshes_rules: false,
             max_value_bytes: view.get_manifest().max_value_bytes,
         }
@@ -286,11 +294,21 @@ impl<'a> VersionPlan<'a> {
         let changes =
             Vec::from_iter(pairs.map(|(old, new)| RecordChange { old_record: old.as_ref(), new_record: new.as_ref() }));
         let read_value = |key: &[u8]| anyhow::Ok(self.get_record(MatrixId::Index, key)?.map(|record| record.value));
-        let edits = update_index(self.get_indexer(), &changes, read_value).map_err(PlanError::Storage)?;
+        let (indexer, layout_id) = (self.get_indexer(), self.view.get_manifest().layout_id);
+        let cache = self.index_cache.map(|cache| cache.select_partition(layout_id, indexer.get_vocabulary()));
+        let edits = update_index_with_cache(indexer, &changes, cache.as_ref().map(|cache| &cache.updates), read_value)
+            .map_err(PlanError::Storage)?;
         let dictionary = &self.view.get_metadata().index.dictionary;
-        let encode_edit = |IndexEdit { key, value }| match value {
-            Some(value) => dictionary.encode_record(&Record::new(key, value)).map(Edit::Put),
-            None => Ok(Edit::Delete(key)),
+        let compress_list = |list: &Record| {
+            self.compressed_list_count.fetch_add(1, Ordering::Relaxed);
+            dictionary.encode_record(list)
+        };
+        let encode_edit = |IndexEdit { key, value }| match (value, &cache) {
+            (Some(value), Some(cache)) => {
+                cache.encodings.get_or_compute(&key, Record::new(&*key, value), compress_list).map(Edit::Put)
+            }
+            (Some(value), None) => compress_list(&Record::new(key, value)).map(Edit::Put),
+            (None, _) => Ok(Edit::Delete(key)),
         };
         let edits: Vec<Edit> = edits.into_par_iter().map(encode_edit).collect::<Result<_, _>>()?;
         Ok(self.plans.index.prepare_request(edits)?)

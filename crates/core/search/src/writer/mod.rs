@@ -3,6 +3,7 @@
 mod build;
 mod dictionary;
 mod indexer;
+mod memo_table;
 pub(crate) mod page_budget;
 mod pair_pages;
 mod rules;
@@ -16,7 +17,8 @@ mod update;
 pub use build::IndexBuilder;
 pub use dictionary::train_index_dictionary;
 pub use indexer::{Indexer, is_searchable};
+pub use memo_table::MemoTable;
 pub use page_budget::MAX_RULES_BYTES;
 pub use statistics::{STATISTICS_KEY, needs_rebuild};
 pub use training::{TRAINING_SAMPLE_COUNT, VocabularyTrainer};
-pub use update::{IndexEdit, RecordChange, update_index};
+pub use update::{IndexEdit, RecordChange, UpdateCache, update_index, update_index_with_cache};

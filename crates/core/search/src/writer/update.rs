@@ -1,5 +1,6 @@
 //! Keeping the index current as records change.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -7,6 +8,7 @@ use rayon::prelude::*;
 use tpir_table::Record;
 
 use super::indexer::{Indexer, OwnedPosting};
+use super::memo_table::MemoTable;
 use super::statistics::{STATISTICS_KEY, Statistics};
 use super::truncation::{LIST_BYTES, is_text_posting, measure_posting, select_postings};
 use crate::IndexError;
@@ -28,9 +30,20 @@ pub struct IndexEdit {
     pub value: Option<Vec<u8>>,
 }
 
+#[derive(Clone, PartialEq)]
 enum ListChange {
     Remove(OwnedPosting),
     Insert(OwnedPosting),
+}
+
+/// The value of a list, or `None` if it is absent.
+type ListValue = Option<Vec<u8>>;
+
+/// The work of earlier updates with one vocabulary. A repeated update recomputes only the records and lists that differ.
+#[derive(Default)]
+pub struct UpdateCache {
+    records: MemoTable<[Option<Record>; 2], Vec<(ListKey, ListChange)>>,
+    lists: MemoTable<(ListValue, Vec<ListChange>), (ListValue, bool)>,
 }
 
 /// Returns the edits that bring the index up to date with `changes`, which apply in order. They are
@@ -42,7 +55,26 @@ pub fn update_index<E: From<IndexError> + Send>(
     changes: &[RecordChange],
     read_value: impl Fn(&[u8]) -> Result<Option<Vec<u8>>, E> + Sync,
 ) -> Result<Vec<IndexEdit>, E> {
-    let list_changes: Vec<_> = changes.par_iter().map(|change| list_changes(indexer, change)).collect();
+    update_index_with_cache(indexer, changes, None, read_value)
+}
+
+/// Returns the same as [`update_index`], provided that `cache` has only been used with the vocabulary of `indexer`.
+pub fn update_index_with_cache<E: From<IndexError> + Send>(
+    indexer: &Indexer,
+    changes: &[RecordChange],
+    cache: Option<&UpdateCache>,
+    read_value: impl Fn(&[u8]) -> Result<Option<Vec<u8>>, E> + Sync,
+) -> Result<Vec<IndexEdit>, E> {
+    let list_cached_changes = |change: &RecordChange| {
+        let (Some(cache), Some(record)) = (cache, change.old_record.or(change.new_record)) else {
+            return list_changes(indexer, change);
+        };
+        let records = [change.old_record.cloned(), change.new_record.cloned()];
+        let compute = |_: &_| Ok::<_, Infallible>(list_changes(indexer, change));
+        let Ok(changes) = cache.records.get_or_compute(&record.key, records, compute);
+        changes
+    };
+    let list_changes: Vec<_> = changes.par_iter().map(list_cached_changes).collect();
     let mut lists: HashMap<ListKey, Vec<ListChange>> = HashMap::default();
     for (key, change) in list_changes.into_iter().flatten() {
         lists.entry(key).or_default().push(change);
@@ -51,9 +83,14 @@ pub fn update_index<E: From<IndexError> + Send>(
     let coded_words = if has_pages { list_coded_words(indexer.get_vocabulary()) } else { Vec::new() };
     let update_list = |(key, changes): (ListKey, Vec<ListChange>)| {
         let old_value = read_value(&key.0)?;
-        let (value, is_degraded) = match key.get_page_id() {
-            Some(page_id) => update_page(indexer, &coded_words, page_id, old_value.as_deref(), changes)?,
-            None => apply_changes(indexer, &key, old_value.as_deref(), &changes)?,
+        let compute = |(old_value, changes): &(ListValue, Vec<ListChange>)| match key.get_page_id() {
+            Some(page_id) => update_page(indexer, &coded_words, page_id, old_value.as_deref(), changes.clone()),
+            None => apply_changes(indexer, &key, old_value.as_deref(), changes),
+        };
+        let input = (old_value.clone(), changes);
+        let (value, is_degraded) = match cache {
+            Some(cache) => cache.lists.get_or_compute(&key.0, input, compute)?,
+            None => compute(&input)?,
         };
         Ok(((value != old_value).then_some(IndexEdit { key: key.0, value }), is_degraded))
     };

@@ -23,11 +23,12 @@ use super::error::ApiResult;
 use super::history::check_past_edits;
 use super::state::run_blocking;
 use super::validation::parse_json;
+use crate::bulk_pool::run_in_bulk_pool;
 use crate::credentials::{Credential, Grant, create_credential_key, validate_name};
 use crate::history::get_unix_time_ms;
 use crate::quota::create_quota_key;
-use crate::rejection::{convert_table_error, create_invalid_error};
-use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
+use crate::rejection::{convert_table_error, create_invalid_error, create_unavailable_error};
+use crate::session::{Change, ConditionalEdit, EditAction, Put, Request, RequestClass};
 
 /// A request with more bytes of titles and keywords is queued behind single edits.
 const MAX_INTERACTIVE_TITLE_BYTES: usize = 4 << 10;
@@ -136,12 +137,27 @@ fn convert_credential(request: CredentialRequest) -> Result<Request, ErrorReply>
     Ok(Request::new(Change::Edits(actions.into_iter().map(create_edit).collect())))
 }
 
-pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
+fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
     let Change::Edits(edits) = change else { return Ok(()) };
     edits.par_iter_mut().with_min_len(16).try_for_each(|edit| match &mut edit.action {
         EditAction::Put(put) => put.compress_record(view),
         EditAction::Declare { .. } | EditAction::Delete(_) => Ok(()),
     })
+}
+
+/// Compresses the records of `request`, on threads that single edits do not use if it is a bulk request. The task
+/// outlives a cancelled request, so it holds the `permit` for the request's memory.
+pub async fn compress_request<P: Send + 'static>(
+    caller: &Caller,
+    mut request: Request,
+    permit: P,
+) -> Result<(Request, P), ErrorReply> {
+    let (store, class) = (caller.state.replica.table.store.clone(), request.get_class());
+    let compress = move || compress_records(&mut request.change, &store.get_view()?).map(|()| (request, permit));
+    match class {
+        RequestClass::Interactive => run_blocking(compress).await,
+        RequestClass::Bulk => run_in_bulk_pool(compress).await.map_err(create_unavailable_error),
+    }
 }
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.
@@ -150,24 +166,19 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     request: HttpRequest,
     convert: fn(T) -> Result<Request, ErrorReply>,
 ) -> ApiResult<Json<EditReply>> {
-    let (state, credential) = (&caller.state, caller.credential.clone());
+    let credential = caller.credential.clone();
     let import_id = parse_import_id(request.headers())?;
     let allow_history_expiry = parse_boolean_header(request.headers(), ALLOW_HISTORY_EXPIRY_HEADER)?;
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
     let (body, permit) = caller.read_body(request.into_body()).await?;
-    let store = state.replica.table.store.clone();
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
-        let mut request = match parse_json(&body).and_then(convert) {
-            Ok(request) => request,
-            Err(error) => return Ok(Err(error)),
-        };
-        compress_records(&mut request.change, &store.get_view()?)?;
-        Ok(Ok(Request { record, import_id, allow_history_expiry, credential, ..request }))
+        let request = parse_json(&body).and_then(convert)?;
+        Ok::<_, ErrorReply>(Request { record, import_id, allow_history_expiry, credential, ..request })
     };
     // The task outlives a cancelled request.
-    let (request, _permit) = run_blocking(move || parse_request().map(|request| (request, permit))).await?;
-    let request = request?;
+    let (request, permit) = run_blocking(move || Ok((parse_request(), permit))).await?;
+    let (request, _permit) = compress_request(&caller, request?, permit).await?;
     check_declarations(&caller, &request).await?;
     let request = check_past_edits(&caller, request).await?;
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))

@@ -9,7 +9,7 @@ use tpir_protocol::history::{EditNote, LaterEdit, RevertReply, RevertRequest};
 use tpir_table::MatrixId;
 
 use super::authentication::Caller;
-use super::edits::{compress_records, convert_edits, submit_request};
+use super::edits::{compress_request, convert_edits, submit_request};
 use super::error::ApiResult;
 use super::history::open_history;
 use super::state::{run_blocking, run_long_read};
@@ -156,10 +156,8 @@ async fn apply_operations(
     reverted_editor: Option<String>,
     EditNote { author, reason }: EditNote,
 ) -> Result<(u64, Vec<usize>), ErrorReply> {
-    let mut request = convert_edits(AnnotatedEditRequest { operations, author, reason })?;
-    let store = caller.state.replica.table.store.clone();
-    let request =
-        run_blocking(move || compress_records(&mut request.change, &store.get_view()?).map(|()| request)).await?;
+    let request = convert_edits(AnnotatedEditRequest { operations, author, reason })?;
     let (credential, import_id) = (caller.credential.clone(), Some(revert_id.into()));
-    submit_request(caller, Request { credential, import_id, is_revert: true, reverted_editor, ..request }).await
+    let request = Request { credential, import_id, is_revert: true, reverted_editor, ..request };
+    submit_request(caller, compress_request(caller, request, ()).await?.0).await
 }

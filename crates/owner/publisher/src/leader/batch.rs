@@ -13,17 +13,20 @@ use tpir_placement::{Edit, PlacementError, Reservation};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_record_hash};
 use tpir_protocol::provenance::FieldMask;
 use tpir_protocol::scope::KeyScope;
-use tpir_search::is_searchable;
+use tpir_search::{Indexer, is_searchable};
 use tpir_store::{Position, View};
 use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, StoredRecord, TableError};
 
+use super::bulk_preparation::PreparedBulk;
 use super::pacer::VersionCost;
 use super::row_width::Growth;
 use super::scope_limits::{check_rank, check_request, limit_reservation, register_scope};
+use crate::bulk_pool::spawn_in_bulk_pool;
 use crate::config::{EditSettings, HistorySettings};
 use crate::credentials::{create_credential_key, parse_grant};
 use crate::disk_space::DiskSpace;
 use crate::history::{Attribution, Entry, HistoryReader, HistoryShare, Recorder, ReplacedBytes, bound_stored_bytes};
+use crate::index_cache::IndexCache;
 use crate::local_table::{LocalTable, Planners};
 use crate::quota::{Quota, Usage, create_quota_key};
 use crate::raft::Proposal;
@@ -43,11 +46,11 @@ const MAX_METADATA_BYTES: u32 = 2 << 10;
 /// A version takes no more requests of a class after this time, since bytes do not measure the cost of placement.
 const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy)]
 pub struct BatchParameters {
     pub version: u64,
-    /// By [`RequestClass`]: requests of the class are taken while they change fewer bytes.
-    pub budgets: [usize; 2],
+    /// Interactive requests are taken while they change fewer bytes.
+    pub interactive_budget: usize,
+    pub bulk: PreparedBulk,
     /// Produces a version even if no request is accepted.
     pub is_version_required: bool,
 }
@@ -57,6 +60,25 @@ pub struct Batch {
     /// To be sent once the proposal is committed.
     pub replies: Vec<(oneshot::Sender<Outcome>, Outcome)>,
     pub cost: VersionCost,
+    /// See [`VersionPlan::compressed_list_count`].
+    pub compressed_list_count: u64,
+}
+
+/// What planning reads of one committed version. It stays valid while later versions are committed.
+pub struct PlanningBase {
+    view: View,
+    planners: Planners,
+    indexer: Arc<Indexer>,
+    history: Arc<HistoryReader>,
+    history_settings: HistorySettings,
+    disk_space: DiskSpace,
+}
+
+/// Where a version stops taking the requests of a class.
+#[derive(Clone, Copy)]
+struct PlanningLimit {
+    max_changed_bytes: usize,
+    deadline: Instant,
 }
 
 enum Decision {
@@ -94,45 +116,50 @@ struct BatchBuilder<'a> {
     disk_space: DiskSpace,
 }
 
+impl PlanningBase {
+    /// Only the sequencer may call it, between commits. During one, the planners would be rebuilt from every row.
+    pub fn load(table: &LocalTable, head: Position) -> Result<Self> {
+        let (view, planners) = table.load_planners()?;
+        ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
+        Ok(Self {
+            indexer: table.indexers.load_indexer(&view)?,
+            history: table.history.begin_read(&view)?.into(),
+            history_settings: table.history.settings,
+            disk_space: table.history.measure_disk_space()?,
+            view,
+            planners,
+        })
+    }
+}
+
+/// Plans the queued interactive requests, and then `bulk`, whose remaining requests return to `queue`.
 pub fn build_batch(
     table: &LocalTable,
     settings: &EditSettings,
     queue: &RequestQueue,
     head: Position,
-    BatchParameters { version, budgets, mut is_version_required }: BatchParameters,
+    BatchParameters { version, interactive_budget, bulk, mut is_version_required }: BatchParameters,
 ) -> Result<Batch> {
-    let (view, planners) = table.load_planners()?;
-    ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
-    let rows = RowCache::new(&view);
-    let indexer = table.indexers.load_indexer(&view)?;
-    let mut plan = VersionPlan::new(&rows, &planners, &indexer);
-    plan.keep_manual_width()?;
-    let mut builder = BatchBuilder {
-        view: &view,
-        settings,
-        plan,
-        version,
-        body_hashes: BTreeMap::new(),
-        history: Recorder::default(),
-        scoped_history_bytes: 0,
-        is_index_full: false,
-        earlier_history: table.history.begin_read(&view)?.into(),
-        history_settings: table.history.settings,
-        disk_space: table.history.measure_disk_space()?,
-    };
+    let base = PlanningBase::load(table, head)?;
+    let rows = RowCache::new(&base.view);
+    let PreparedBulk { requests: mut bulk_requests, index_cache, .. } = bulk;
+    let mut builder = BatchBuilder::new(&base, &rows, settings, version)?;
 
     let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
     for class in RequestClass::ALL {
-        // Later arrivals wait for the next version, so that planning ends under any load.
-        let mut requests = std::iter::from_fn(|| queue.pop_front(class)).take(queue.count_requests(class));
-        let byte_limit = builder.plan.count_changed_bytes() + budgets[class as usize];
-        let deadline = Instant::now() + MAX_PLANNING_TIME;
-        while builder.plan.count_changed_bytes() < byte_limit
-            && builder.plan.count_pending_index_changes() < MAX_PENDING_INDEX_CHANGE_COUNT
-            && !builder.is_index_full
-            && !builder.history.is_full()
-            && Instant::now() < deadline
-            && let Some(mut queued) = requests.next()
+        let (limit, request_count) = match class {
+            // Later arrivals wait for the next version, so that planning ends under any load.
+            RequestClass::Interactive => (Some(PlanningLimit::new(interactive_budget)), queue.count_requests(class)),
+            RequestClass::Bulk => (None, bulk_requests.len()),
+        };
+        builder.plan.index_cache = (class == RequestClass::Bulk).then_some(&index_cache);
+        let pop_request = || match class {
+            RequestClass::Interactive => queue.pop_front(class),
+            RequestClass::Bulk => bulk_requests.pop_front(),
+        };
+        let mut requests = std::iter::from_fn(pop_request).take(request_count);
+        while builder.has_room(limit)
+            && let Some(mut queued) = requests.find(|queued| !queued.reply.is_closed())
         {
             let decision = builder.add_request(&mut queued.request);
             is_version_required |= matches!(decision, Ok(Decision::Applied { .. } | Decision::Incomplete));
@@ -142,7 +169,7 @@ pub fn build_batch(
                 Ok(Decision::Duplicate { version }) => Outcome { version, result: Ok(Vec::new()) },
                 Ok(Decision::Incomplete) => {
                     queued.request.is_partly_applied = true;
-                    queue.push_front(queued);
+                    bulk_requests.push_front(queued);
                     break;
                 }
                 Err(RequestError::Rejected(mut error)) => {
@@ -160,17 +187,83 @@ pub fn build_batch(
         builder.plan.flush_index_changes()?;
         cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
+    bulk_requests.into_iter().rev().for_each(|queued| queue.push_front(queued));
+    let compressed_list_count = *builder.plan.compressed_list_count.get_mut();
     let built =
-        is_version_required.then(|| builder.build_proposal_with_history(table, &planners, &rows)).transpose()?;
+        is_version_required.then(|| builder.build_proposal_with_history(table, &base.planners, &rows)).transpose()?;
     let (proposal, total_bytes) = built.map_or((None, 0), |(proposal, total_bytes)| (Some(proposal), total_bytes));
     // The plan's figures are upper bounds, so they only apportion the total.
     let [interactive_bound, total_bound] = cumulative_bytes;
     let interactive_bytes = (total_bytes * interactive_bound).checked_div(total_bound).unwrap_or(0);
     let cost = VersionCost { request_count: replies.len(), interactive_bytes, total_bytes };
-    Ok(Batch { proposal, replies, cost })
+    // Freeing a large cache takes long enough to delay the version.
+    spawn_in_bulk_pool(move || drop(index_cache));
+    Ok(Batch { proposal, replies, cost, compressed_list_count })
 }
 
-impl BatchBuilder<'_> {
+/// Plans copies of the leading `requests` and discards the plan, which fills `index_cache`. Returns how many of them one
+/// version holds, if it takes requests while they change fewer bytes than `budget`.
+pub fn plan_trial<'a>(
+    base: &PlanningBase,
+    settings: &EditSettings,
+    requests: impl Iterator<Item = &'a Request>,
+    budget: usize,
+    index_cache: &IndexCache,
+) -> Result<usize> {
+    let rows = RowCache::new(&base.view);
+    let mut builder = BatchBuilder::new(base, &rows, settings, base.view.get_position().version + 1)?;
+    builder.plan.index_cache = Some(index_cache);
+    let (limit, mut request_count) = (PlanningLimit::new(budget), 0);
+    for request in requests {
+        request_count += 1;
+        match builder.add_request(&mut request.clone()) {
+            Err(RequestError::Internal(error)) => return Err(error),
+            Ok(Decision::Incomplete) => break,
+            _ if !builder.has_room(Some(limit)) => break,
+            _ => {}
+        }
+    }
+    builder.plan.flush_index_changes()?;
+    Ok(request_count)
+}
+
+impl PlanningLimit {
+    fn new(max_changed_bytes: usize) -> Self {
+        Self { max_changed_bytes, deadline: Instant::now() + MAX_PLANNING_TIME }
+    }
+}
+
+impl<'a> BatchBuilder<'a> {
+    /// `rows` are those of the view of `base`.
+    fn new(base: &'a PlanningBase, rows: &'a RowCache<'a>, settings: &'a EditSettings, version: u64) -> Result<Self> {
+        let mut plan = VersionPlan::new(rows, &base.planners, &base.indexer);
+        plan.keep_manual_width()?;
+        Ok(Self {
+            view: &base.view,
+            settings,
+            plan,
+            version,
+            body_hashes: BTreeMap::new(),
+            history: Recorder::default(),
+            scoped_history_bytes: 0,
+            is_index_full: false,
+            earlier_history: base.history.clone(),
+            history_settings: base.history_settings,
+            disk_space: base.disk_space,
+        })
+    }
+
+    /// Returns whether the version takes another request.
+    fn has_room(&self, limit: Option<PlanningLimit>) -> bool {
+        let is_within = |limit: PlanningLimit| {
+            self.plan.count_changed_bytes() < limit.max_changed_bytes && Instant::now() < limit.deadline
+        };
+        limit.is_none_or(is_within)
+            && self.plan.count_pending_index_changes() < MAX_PENDING_INDEX_CHANGE_COUNT
+            && !self.is_index_full
+            && !self.history.is_full()
+    }
+
     /// Like [`Self::build_proposal`], while another thread compresses the history.
     fn build_proposal_with_history(
         mut self,

@@ -1,6 +1,7 @@
 //! What only the leader does: compare its head with the mirrors, then turn queued requests into versions.
 
 mod batch;
+mod bulk_preparation;
 mod connectivity;
 mod mirror_comparison;
 mod pacer;

@@ -1,4 +1,5 @@
-//! The leader's loop. It commits one version at a time, so each is planned on its committed predecessor.
+//! The leader's loop. It commits one version at a time, so each is planned on its committed predecessor. Bulk requests
+//! reach it only after [`super::bulk_preparation`], during which it keeps committing single edits.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -16,6 +17,7 @@ use tpir_store::Position;
 use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
+use super::bulk_preparation::{BulkPreparation, PreparedBulk};
 use super::connectivity::{transfer_leadership_if_impaired, wait_until_isolated};
 use super::mirror_comparison::{Continuation, compare_with_mirrors, wait_for_complete_marks, wait_until_superseded};
 use super::pacer::Pacer;
@@ -23,7 +25,7 @@ use crate::catch_up::RETRY_DELAY;
 use crate::raft::{LeaderId, Proposal, Raft};
 use crate::relayout::{PauseRequest, run_relayouts};
 use crate::replica::Replica;
-use crate::session::{RequestClass, Session};
+use crate::session::{RequestClass, RequestQueue, Session};
 
 /// The leader signs nothing more while this many of its versions lack receipts.
 const MAX_UNACKNOWLEDGED_VERSION_COUNT: usize = 8;
@@ -35,6 +37,7 @@ struct Sequencer<'a> {
     leader_id: LeaderId,
     session: Arc<Session>,
     pacer: Pacer,
+    preparation: BulkPreparation,
     head: Position,
 }
 
@@ -82,7 +85,8 @@ async fn run_session(
     tracing::info!(version = head.version, "accepting edits");
 
     let pacer = Pacer::new(&replica.config.edits, Instant::now());
-    let mut sequencer = Sequencer { replica, raft, leader_id, session: guard.session.clone(), pacer, head };
+    let preparation = BulkPreparation::new(replica.clone(), guard.session.clone());
+    let mut sequencer = Sequencer { replica, raft, leader_id, session: guard.session.clone(), pacer, preparation, head };
     // A table that replaces a damaged one may be older, and must not be confirmed to a mirror.
     let mut positions = replica.table.store.subscribe();
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
@@ -128,6 +132,7 @@ impl Sequencer<'_> {
                 self.replica.wait_for_receipts(oldest_version).await;
             }
             let version = self.head.version + 1;
+            let is_preparing = self.preparation.is_running();
             tokio::select! {
                 biased;
                 Some(pause) = pauses.recv() => {
@@ -135,8 +140,18 @@ impl Sequencer<'_> {
                         self.commit_proposal(proposal).await?;
                     }
                 }
-                budgets = self.wait_for_requests() => {
-                    self.publish_batch(BatchParameters { version, budgets, is_version_required: false }).await?;
+                trial = self.preparation.wait_for_trial() => {
+                    if let Some(bulk) = self.preparation.finish_or_repeat(trial?, self.head).await? {
+                        self.publish_requests(bulk).await?;
+                    }
+                }
+                [interactive_budget, bulk_budget] = wait_for_requests(&self.session.queue, &self.pacer, is_preparing) => {
+                    if bulk_budget > 0 {
+                        self.preparation.start(bulk_budget, self.head).await?;
+                    }
+                    if interactive_budget > 0 {
+                        self.publish_requests(PreparedBulk::default()).await?;
+                    }
                 }
             }
             if self.head.version == version {
@@ -152,7 +167,8 @@ impl Sequencer<'_> {
     /// higher number. Both arguments need the receipts.
     async fn begin_epoch(&mut self, version: u64) -> Result<()> {
         self.wait_for_head_receipts().await?;
-        self.publish_batch(BatchParameters { version, budgets: [0; 2], is_version_required: true }).await?;
+        let bulk = PreparedBulk::default();
+        self.publish_batch(BatchParameters { version, interactive_budget: 0, bulk, is_version_required: true }).await?;
         tracing::info!(version, "began an epoch");
         self.wait_for_head_receipts().await
     }
@@ -166,25 +182,20 @@ impl Sequencer<'_> {
         }
     }
 
-    /// Waits until the pacer admits a queued request, and returns the budget of each class.
-    async fn wait_for_requests(&self) -> [usize; 2] {
-        let queue = &self.session.queue;
-        loop {
-            let now = Instant::now();
-            let waiting_classes = RequestClass::ALL.into_iter().filter(|&class| queue.count_requests(class) > 0);
-            match waiting_classes.map(|class| self.pacer.compute_delay(class, now)).min() {
-                Some(Duration::ZERO) => return RequestClass::ALL.map(|class| self.pacer.compute_budget(class, now)),
-                Some(delay) => drop(timeout(delay, queue.wait_for_arrival()).await),
-                None => queue.wait_for_arrival().await,
-            }
-        }
+    /// Publishes the interactive requests that the pacer admits, and `bulk`.
+    async fn publish_requests(&mut self, bulk: PreparedBulk) -> Result<()> {
+        let interactive_budget = self.pacer.compute_budget(RequestClass::Interactive, Instant::now());
+        let version = self.head.version + 1;
+        self.publish_batch(BatchParameters { version, interactive_budget, bulk, is_version_required: false }).await
     }
 
     async fn publish_batch(&mut self, parameters: BatchParameters) -> Result<()> {
         let (replica, session, head, started_at) =
             (self.replica.clone(), self.session.clone(), self.head, Instant::now());
         let build = move || build_batch(&replica.table, &replica.config.edits, &session.queue, head, parameters);
-        let Batch { proposal, replies, cost } = spawn_blocking(build).await??;
+        let Batch { proposal, replies, cost, compressed_list_count } = spawn_blocking(build).await??;
+        let planning_time = started_at.elapsed();
+        self.replica.metrics.blocking_index_lists.inc_by(compressed_list_count);
         match proposal {
             Some(proposal) => {
                 let changed_bytes = cost.total_bytes;
@@ -193,7 +204,7 @@ impl Sequencer<'_> {
                 self.replica.metrics.versions.inc();
                 self.replica.metrics.changed_bytes.inc_by(changed_bytes as u64);
                 let (version, request_count, elapsed) = (self.head.version, replies.len(), started_at.elapsed());
-                tracing::debug!(version, request_count, changed_bytes, ?elapsed, "committed a version");
+                tracing::debug!(version, request_count, changed_bytes, ?planning_time, ?elapsed, "committed a version");
             }
             // The rejections rest on this replica's head, which a newer leader may have replaced.
             None => self.session.confirm_leadership(ReadPolicy::ReadIndex).await?,
@@ -216,5 +227,22 @@ impl Sequencer<'_> {
         ensure!(is_stored, "version {} is committed, but this replica's store lacks it", position.version);
         self.head = position;
         Ok(())
+    }
+}
+
+/// Waits until `pacer` admits a request of `queue`. Returns the budget of each class, which is 0 if it has none to admit.
+/// Bulk requests wait while `is_preparing`.
+async fn wait_for_requests(queue: &RequestQueue, pacer: &Pacer, is_preparing: bool) -> [usize; 2] {
+    let is_waiting = |class| queue.count_requests(class) > 0 && !(is_preparing && class == RequestClass::Bulk);
+    loop {
+        let now = Instant::now();
+        let waiting_classes = RequestClass::ALL.into_iter().filter(|&class| is_waiting(class));
+        match waiting_classes.map(|class| pacer.compute_delay(class, now)).min() {
+            Some(Duration::ZERO) => {
+                return RequestClass::ALL.map(|class| if is_waiting(class) { pacer.compute_budget(class, now) } else { 0 });
+            }
+            Some(delay) => drop(timeout(delay, queue.wait_for_arrival()).await),
+            None => queue.wait_for_arrival().await,
+        }
     }
 }

@@ -9,6 +9,7 @@ use tpir_table::{Declaration, LayoutId, MatrixId, Record, StoredRecord, TableErr
 
 use crate::history::UneditedCondition;
 
+#[derive(Clone)]
 pub struct ConditionalEdit {
     pub action: EditAction,
     pub precondition: Option<Precondition>,
@@ -18,6 +19,7 @@ pub struct ConditionalEdit {
 }
 
 #[expect(clippy::large_enum_variant, reason = "most operations are puts")]
+#[derive(Clone)]
 pub enum EditAction {
     Put(Put),
     /// See [`tpir_protocol::edit::Action::Declare`].
@@ -40,6 +42,7 @@ pub enum ResolvedAction {
     Delete(Vec<u8>),
 }
 
+#[derive(Clone)]
 pub struct Put {
     pub record: Record,
     /// The record takes its title from the one that it replaces.

@@ -8,5 +8,5 @@ mod request;
 
 pub use edit::{ConditionalEdit, EditAction, Put, ResolvedAction};
 pub use leadership::{Leadership, Session};
-pub use queue::{Outcome, RequestQueue};
+pub use queue::{Outcome, QueuedRequest, RequestQueue};
 pub use request::{Change, Request, RequestClass};

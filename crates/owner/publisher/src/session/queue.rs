@@ -37,7 +37,7 @@ impl RequestQueue {
         receiver
     }
 
-    /// Returns a request that needs another version.
+    /// Returns a request that needs another version, or that a version had no room for.
     pub fn push_front(&self, queued: QueuedRequest) {
         self.classes[queued.request.get_class() as usize].lock().push_front(queued);
     }

@@ -12,6 +12,7 @@ use crate::credentials::Credential;
 /// A request with more operations is a bulk request.
 const MAX_INTERACTIVE_OPERATION_COUNT: usize = 16;
 
+#[derive(Clone)]
 pub struct Request {
     pub change: Change,
     /// Present if the request has an idempotency key.
@@ -34,6 +35,7 @@ pub struct Request {
     pub has_long_titles: bool,
 }
 
+#[derive(Clone)]
 pub enum Change {
     /// The keys are distinct.
     Edits(Vec<ConditionalEdit>),
@@ -86,6 +88,8 @@ impl Request {
     pub fn get_class(&self) -> RequestClass {
         match &self.change {
             Change::Edits(_) if self.has_long_titles => RequestClass::Bulk,
+            // A part of an import has few operations if its values or the table's rows are large.
+            Change::Edits(edits) if edits.len() > 1 && self.import_id.is_some() => RequestClass::Bulk,
             Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
             Change::Reserve(_) | Change::Index(_) => RequestClass::Bulk,
             Change::SetQuota { .. } | Change::Barrier => RequestClass::Interactive,

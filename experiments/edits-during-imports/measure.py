@@ -1,0 +1,142 @@
+#!/usr/bin/env python3
+"""Measure the latency of single edits during bulk work, alternating between builds of the publisher.
+
+    measure.py table.jsonl --build old=/path/tpir --build new=/path/tpir --scenario titles --scenario request
+
+Single edits are sent open loop and timed from their scheduled start. Each changes the title of a record that no import
+touches. All runs share one cluster, whose publishers restart with the build under test.
+"""
+
+import argparse
+import concurrent.futures
+import itertools
+import json
+import random
+import re
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "reproductions/storage"))
+import storage_cluster
+from storage_cluster import Cluster, EditClient, require_condition, wait_until
+
+EDITS_PER_SECOND = 8.3
+MAX_BULK_RECORD_COUNT = 10_000
+SINGLE_EDIT_KEY_COUNT = 200
+SCENARIOS = ["idle", "titles", "revert", "texts", "additions", "deletions", "values", "request"]
+
+Record = dict[str, str]
+
+
+class Workload:
+    def __init__(self, cluster: Cluster, records: list[Record]) -> None:
+        self.cluster, self.random = cluster, random.Random(1)
+        self.edited_records, self.records = records[:SINGLE_EDIT_KEY_COUNT], records[SINGLE_EDIT_KEY_COUNT:]
+        self.record_count = min(len(records) // 5, MAX_BULK_RECORD_COUNT)
+        self.run_numbers, self.clients, self.import_id = itertools.count(), threading.local(), ""
+
+    def choose_title(self) -> str:
+        first, second = (record["title"].split(": ") for record in self.random.sample(self.records, 2))
+        return f"{first[0]}: {second[-1]}"
+
+    def choose_retitled_records(self) -> list[Record]:
+        records = self.random.sample(self.records, self.record_count)
+        return [{**record, "title": self.choose_title()} for record in records]
+
+    def apply_operations(self, operations: list[Record]) -> None:
+        if not hasattr(self.clients, "client"):
+            self.clients.client = EditClient(self.cluster)
+            self.clients.client.replica_index = self.cluster.publishers.index(self.leader)
+        client = self.clients.client
+        require_condition(client.apply_operations(operations, str(time.time_ns()), 60), client.last_reply)
+
+    def prepare_scenario(self, scenario: str, editor: str) -> Callable[[], object]:
+        """`revert` undoes the preceding import, and `deletions` removes the records of `additions`."""
+        self.leader = require_condition(wait_until(self.cluster.find_leader, 60), "no replica leads")
+        self.clients = threading.local()
+        self.apply_operations([{"op": "put", "key": "warm-up", "value": "1"}])
+        run_number, options = next(self.run_numbers), []
+
+        def run_editor(*arguments: object) -> None:
+            command = [editor, *map(str, arguments), "--config", self.cluster.editor_config]
+            result = subprocess.run(command, capture_output=True, text=True)
+            require_condition(result.returncode == 0, result.stderr[-500:])
+
+        if scenario == "idle":
+            return lambda: time.sleep(5)
+        if scenario == "revert":
+            return lambda: run_editor("revert", self.import_id)
+        if scenario == "request":
+            operations = [{"op": "put", **record} for record in self.choose_retitled_records()]
+            return lambda: self.apply_operations(operations)
+        records = self.choose_retitled_records()
+        if scenario == "texts":
+            records = [{"key": record["key"], "value": self.random.choice(self.records)["value"]} for record in records]
+        elif scenario == "additions":
+            # Fewer than a fifth of the table, so that the import indexes them itself.
+            records = [{**record, "key": f"new/{record['key']}"} for record in records[: len(records) * 9 // 10]]
+        elif scenario == "deletions":
+            records = [{"key": "new/last", "value": "1"}]
+            options = ["--prefix", "new/", "--delete-missing", "--max-delete-percent", 100]
+        elif scenario == "values":
+            join_values = lambda: " ".join(record["value"] for record in self.random.sample(self.records, 24))
+            records = [{"key": f"large/{index}", "value": join_values()} for index in range(len(records) // 10)]
+            options = ["--max-value-bytes", 1 << 17, "--allow-wider-rows"]
+        path, self.import_id = self.cluster.root_directory / "import.jsonl", f"import-{run_number}"
+        path.write_text("".join(json.dumps(record) + "\n" for record in records))
+        return lambda: run_editor("import", path, "--import-id", self.import_id, "--overwrite-corrections", *options)
+
+    def measure_latencies(self, run_bulk_work: Callable[[], object]) -> tuple[float, list[float]]:
+        """Returns the duration of `run_bulk_work` and the sorted latencies, in seconds."""
+
+        def send_edit(scheduled_time: float, record: Record) -> float:
+            self.apply_operations([{"op": "put", **record}])
+            return time.monotonic() - scheduled_time
+
+        with concurrent.futures.ThreadPoolExecutor(256) as pool:
+            start_time, edits = time.monotonic(), []
+            bulk_work = pool.submit(run_bulk_work)
+            while not bulk_work.done():
+                scheduled_time = start_time + len(edits) / EDITS_PER_SECOND
+                time.sleep(max(0, scheduled_time - time.monotonic()))
+                record = {**self.random.choice(self.edited_records), "title": self.choose_title()}
+                edits.append(pool.submit(send_edit, scheduled_time, record))
+            bulk_work.result()
+            return time.monotonic() - start_time, sorted(edit.result() for edit in edits)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("table", type=Path)
+    parser.add_argument("--build", action="append", required=True, metavar="NAME=PUBLISHER[,EDITOR]")
+    parser.add_argument("--scenario", action="append", required=True, choices=SCENARIOS)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    with arguments.table.open() as table_file:
+        records = [json.loads(line) for line in itertools.islice(table_file, 100_000)]
+    with Cluster(("--import", arguments.table)) as cluster:
+        for name in cluster.publishers:
+            path = cluster.get_config_path(name)
+            text = re.sub(r"(?m)^log_filter = .*$", "", path.read_text())
+            path.write_text(text.replace("[node]", '[node]\nlog_filter = "warn,tpir=info,tpir_publisher::leader=debug"'))
+        cluster.start_nodes()
+        cluster.wait_until_ready(timeout_seconds=60)
+        workload = Workload(cluster, records)
+        for build in arguments.build * arguments.repeats:
+            name, paths = build.split("=")[0], build.split("=")[1].split(",")
+            cluster.stop_nodes(*cluster.publishers)
+            storage_cluster.TPIR = paths[0]
+            cluster.start_nodes(*cluster.publishers)
+            for scenario in arguments.scenario:
+                seconds, latencies = workload.measure_latencies(workload.prepare_scenario(scenario, paths[-1]))
+                p50, p99 = (latencies[int(len(latencies) * quantile)] for quantile in (0.5, 0.99))
+                print(f"{name} {scenario}: {seconds:.1f} s, {len(latencies)} edits, p50 {p50:.2f} s, p99 {p99:.2f} s")
+                sys.stdout.flush()
+
+
+if __name__ == "__main__":
+    main()
