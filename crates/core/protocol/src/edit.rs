@@ -37,6 +37,9 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// The limit on the operations of one [`EditRequest`].
 pub const MAX_OPERATION_COUNT: usize = 10_000;
+/// Imports and reverts end a request once it adds or removes this many titles. Every node applies a request in one step,
+/// for which single edits wait. Smaller requests would rewrite the lists of common words more often.
+pub const PART_TITLE_CHANGE_COUNT: usize = 400;
 
 /// A 32-byte hash, in hexadecimal on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

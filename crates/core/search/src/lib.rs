@@ -41,7 +41,8 @@ pub use vocabulary::Vocabulary;
 #[cfg(not(target_family = "wasm"))]
 pub use writer::{
     IndexBuilder, IndexEdit, Indexer, MAX_RULES_BYTES, MemoTable, RecordChange, STATISTICS_KEY, TRAINING_SAMPLE_COUNT,
-    UpdateCache, VocabularyTrainer, is_searchable, needs_rebuild, train_index_dictionary, update_index, update_index_with_cache,
+    UpdateCache, VocabularyTrainer, is_searchable, needs_rebuild, train_index_dictionary, update_index,
+    update_index_with_cache,
 };
 
 /// Why the index cannot be read or changed.

@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 
 use common::{MemoryIndex, create_record};
 use rand::prelude::*;
-use tpir_search::{MAX_HIT_COUNT, RecordChange, STATISTICS_KEY, split_words};
+use tpir_search::{
+    IndexError, MAX_HIT_COUNT, RecordChange, STATISTICS_KEY, UpdateCache, split_words, update_index,
+    update_index_with_cache,
+};
 use tpir_table::{MAX_INDEX_VALUE_BYTES, MAX_KEY_BYTES, MAX_TITLE_BYTES, Record, SearchHints};
 
 /// Short words over few letters share prefixes, and their frequencies differ widely.
@@ -153,4 +156,23 @@ fn deleting_the_kept_postings_of_a_list_asks_for_a_rebuild() {
         index.delete_records(std::slice::from_ref(record));
     }
     assert!((50..500).contains(&deleted_count), "{deleted_count} deletions");
+}
+
+#[test]
+fn a_cache_of_an_earlier_state_does_not_change_an_update() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut records = Vec::from_iter((0..400).map(|key_index| generate_record(&mut rng, key_index)));
+    let new_records = Vec::from_iter((0..100).map(|key_index| generate_record(&mut rng, key_index)));
+    let (mut index, cache) = (MemoryIndex::build(&records), UpdateCache::default());
+    // Some of the intervening edits change a record of the update, and the others only its lists.
+    for key_index in 95..105 {
+        let create_change = |(old, new)| RecordChange { old_record: Some(old), new_record: Some(new) };
+        let changes = Vec::from_iter(records.iter().zip(&new_records).map(create_change));
+        let read_value = |key: &[u8]| Ok::<_, IndexError>(index.values.get(key).cloned());
+        let expected = update_index(&index.indexer, &changes, read_value).unwrap();
+        assert!(update_index_with_cache(&index.indexer, &changes, Some(&cache), read_value).unwrap() == expected);
+        let record = generate_record(&mut rng, key_index);
+        index.apply_changes(&[RecordChange { old_record: Some(&records[key_index]), new_record: Some(&record) }]);
+        records[key_index] = record;
+    }
 }

@@ -22,7 +22,8 @@ pub struct CachePartition {
 impl IndexCache {
     pub fn select_partition(&self, layout_id: LayoutId, vocabulary: &Vocabulary) -> Arc<CachePartition> {
         let (public_page, mut partitions) = (vocabulary.encode(), self.0.lock());
-        let is_matching = |other: &&Arc<CachePartition>| other.layout_id == layout_id && other.public_page == public_page;
+        let is_matching =
+            |other: &&Arc<CachePartition>| other.layout_id == layout_id && other.public_page == public_page;
         partitions.iter().find(is_matching).cloned().unwrap_or_else(|| {
             let (updates, encodings) = Default::default();
             let partition = Arc::new(CachePartition { layout_id, public_page, updates, encodings });

@@ -243,6 +243,15 @@ mod tests {
     use crate::session::RequestClass;
 
     #[test]
+    fn a_short_part_of_an_import_is_queued_behind_single_edits() {
+        for (operation_count, expected) in [(1, RequestClass::Interactive), (2, RequestClass::Bulk)] {
+            let operations = (0..operation_count).map(|index| Operation::delete(index.to_string())).collect();
+            let request = convert_edits(AnnotatedEditRequest { operations, author: None, reason: None }).unwrap();
+            assert_eq!(Request { import_id: Some("weekly".into()), ..request }.get_class(), expected);
+        }
+    }
+
+    #[test]
     fn a_few_long_titles_are_queued_behind_single_edits() {
         for (title_bytes, expected) in [(64, RequestClass::Interactive), (512, RequestClass::Bulk)] {
             let create_put = |index: u8| Operation::put(index.to_string(), Some("a".repeat(title_bytes)), Vec::new());

@@ -4,7 +4,10 @@ use std::collections::HashSet;
 
 use axum::body::Body;
 use axum::{Extension, Json};
-use tpir_protocol::edit::{AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation};
+use futures::future::join_all;
+use tpir_protocol::edit::{
+    AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation, PART_TITLE_CHANGE_COUNT,
+};
 use tpir_protocol::history::{EditNote, LaterEdit, RevertReply, RevertRequest};
 use tpir_table::MatrixId;
 
@@ -121,20 +124,32 @@ async fn apply_page(
 ) -> Result<(RevertReply, HashSet<String>), ErrorReply> {
     let RevertPage { operations, marked_keys, revert_id, target_editor, mut reply, .. } = page;
     let mut skipped_keys = HashSet::new();
-    let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
-    while let Some(part) = parts.pop() {
-        match apply_operations(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone()).await {
-            Ok((version, skipped_indices)) => {
-                reply.version = version;
-                skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
+    // An operation may replace a title, which is two changes. A page defers the index if it mostly restores deletions.
+    let is_deferred = operations.iter().any(|operation| operation.defer_index);
+    let part_operation_count = if is_deferred { MAX_OPERATION_COUNT } else { PART_TITLE_CHANGE_COUNT / 2 };
+    let mut parts = Vec::from_iter(operations.chunks(part_operation_count));
+    // The parts are queued together, so that the page waits behind other bulk requests only once.
+    let apply_part =
+        |part: &[Operation]| apply_operations(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone());
+    while !parts.is_empty() {
+        let results = join_all(parts.iter().map(|part| apply_part(part))).await;
+        for (part, result) in std::mem::take(&mut parts).into_iter().zip(results) {
+            match result {
+                Ok((version, skipped_indices)) => {
+                    reply.version = reply.version.max(version);
+                    skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
+                }
+                Err(ErrorReply { code: ErrorCode::TooLarge, operation_index: None, .. }) if part.len() > 1 => {
+                    parts.extend(part.chunks(part.len().div_ceil(2)));
+                }
+                Err(ErrorReply { code, message, operation_index: Some(index) }) => {
+                    return Err(ErrorReply::new(
+                        code,
+                        format!("cannot revert the key {:?}: {message}", part[index].key),
+                    ));
+                }
+                Err(error) => return Err(error),
             }
-            Err(ErrorReply { code: ErrorCode::TooLarge, operation_index: None, .. }) if part.len() > 1 => {
-                parts.extend(part.chunks(part.len().div_ceil(2)));
-            }
-            Err(ErrorReply { code, message, operation_index: Some(index) }) => {
-                return Err(ErrorReply::new(code, format!("cannot revert the key {:?}: {message}", part[index].key)));
-            }
-            Err(error) => return Err(error),
         }
     }
     if skipped_keys.len() == operations.len() {

@@ -83,8 +83,8 @@ impl BulkPreparation {
     pub async fn finish_or_repeat(&mut self, trial: Trial, head: Position) -> Result<Option<PreparedBulk>> {
         let elapsed = trial.started_at.elapsed();
         tracing::debug!(request_count = trial.bulk.requests.len(), ?elapsed, "prepared bulk requests");
-        let is_outdated =
-            trial.head != head && (elapsed > MAX_FINAL_TRIAL_TIME || trial.cache_context != self.read_cache_context()?);
+        let is_outdated = trial.head != head
+            && (elapsed > MAX_FINAL_TRIAL_TIME || trial.cache_context != self.read_cache_context()?);
         if is_outdated && trial.bulk.trial_count < MAX_TRIAL_COUNT {
             return self.start_trial(trial.bulk, head).await.map(|()| None);
         }

@@ -11,6 +11,8 @@ const BURST_SECONDS: f64 = 0.5;
 const INTERACTIVE_SHARE: f64 = 0.9;
 /// The limit on one version's bulk requests, relative to an even share. Planning counts padding, which is not charged.
 const BULK_LIMIT_FACTOR: f64 = 2.0;
+/// A version whose bulk requests change fewer bytes costs as little as one of interactive requests.
+const SMALL_BULK_BYTES: usize = 1 << 20;
 
 pub struct Pacer {
     versions: TokenBucket,
@@ -63,11 +65,11 @@ impl Pacer {
         (budget + 1.0).ceil() as usize
     }
 
-    /// A version of a few interactive requests costs less than a whole token. Under load, versions are full, and cost one.
+    /// A version of a few small requests costs less than a whole token. Under load, versions are full, and cost one.
     pub fn charge_version(&mut self, cost: VersionCost, now: Instant) {
         let VersionCost { request_count, interactive_bytes, total_bytes } = cost;
-        let is_interactive = request_count > 0 && total_bytes == interactive_bytes;
-        let token_count = if is_interactive { self.request_weight * request_count as f64 } else { 1.0 };
+        let is_small = request_count > 0 && total_bytes - interactive_bytes < SMALL_BULK_BYTES;
+        let token_count = if is_small { self.request_weight * request_count as f64 } else { 1.0 };
         self.versions.charge(token_count.min(1.0), now);
         self.interactive_bytes.charge(interactive_bytes as f64, now);
         let weight = INTERACTIVE_SHARE * self.total_bytes.tokens_per_second / self.interactive_bytes.tokens_per_second;

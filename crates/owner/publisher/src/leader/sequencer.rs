@@ -86,7 +86,8 @@ async fn run_session(
 
     let pacer = Pacer::new(&replica.config.edits, Instant::now());
     let preparation = BulkPreparation::new(replica.clone(), guard.session.clone());
-    let mut sequencer = Sequencer { replica, raft, leader_id, session: guard.session.clone(), pacer, preparation, head };
+    let mut sequencer =
+        Sequencer { replica, raft, leader_id, session: guard.session.clone(), pacer, preparation, head };
     // A table that replaces a damaged one may be older, and must not be confirmed to a mirror.
     let mut positions = replica.table.store.subscribe();
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
@@ -239,7 +240,8 @@ async fn wait_for_requests(queue: &RequestQueue, pacer: &Pacer, is_preparing: bo
         let waiting_classes = RequestClass::ALL.into_iter().filter(|&class| is_waiting(class));
         match waiting_classes.map(|class| pacer.compute_delay(class, now)).min() {
             Some(Duration::ZERO) => {
-                return RequestClass::ALL.map(|class| if is_waiting(class) { pacer.compute_budget(class, now) } else { 0 });
+                return RequestClass::ALL
+                    .map(|class| if is_waiting(class) { pacer.compute_budget(class, now) } else { 0 });
             }
             Some(delay) => drop(timeout(delay, queue.wait_for_arrival()).await),
             None => queue.wait_for_arrival().await,

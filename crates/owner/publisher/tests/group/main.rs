@@ -2,6 +2,7 @@
 
 mod activity;
 mod adoption;
+mod bulk_requests;
 mod credentials;
 mod disk;
 mod edits;

@@ -1,0 +1,98 @@
+//! Single edits do not wait for the search index work of bulk requests, and those stay atomic.
+
+use std::num::NonZero;
+
+use tpir_fixtures::{fetch_http, wait_until};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, Operation, Precondition};
+
+use crate::fixture::{Fixture, create_put};
+
+/// No request waits for the pacer, which would let a single edit pass it whatever the sequencer does.
+fn start_without_pacing() -> Fixture {
+    let mut fixture = Fixture::create();
+    for config in &mut fixture.publisher_configs {
+        config.edits.max_changed_bytes_per_second = NonZero::new(1 << 40).unwrap();
+        config.edits.timeout_ms = NonZero::new(90_000).unwrap();
+        config.edits.automatic_relayout = false;
+    }
+    fixture.start_nodes()
+}
+
+/// Each title has six words that few others have.
+fn create_titled_puts(prefix: &str, record_count: usize) -> Vec<Operation> {
+    let create_put = |index| {
+        let key = format!("{prefix}-{index}");
+        let letters = blake3::hash(key.as_bytes()).as_bytes().map(|byte| char::from(b'a' + byte % 26));
+        let words = Vec::from_iter(letters.chunks_exact(5).map(String::from_iter));
+        Operation::put(key, Some(words.join(" ")), b"imported".into())
+    };
+    (0..record_count).map(create_put).collect()
+}
+
+fn read_metric(fixture: &Fixture, replica_index: usize, name: &str) -> u64 {
+    let address = fixture.publisher_configs[replica_index].node.metrics_listen.unwrap();
+    let text = fetch_http(address, "/metrics").unwrap().into_body();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+/// Sends `correction` once `operations` are queued. Returns its version and their result.
+fn send_correction_after(
+    fixture: &Fixture,
+    operations: Vec<Operation>,
+    correction: Operation,
+) -> (u64, Result<u64, ErrorReply>) {
+    let leader_index = fixture.wait_for_leader();
+    std::thread::scope(|scope| {
+        let bulk_request = scope.spawn(|| fixture.apply_edits(operations, None));
+        wait_until("the bulk request is queued", || {
+            read_metric(fixture, leader_index, "tpir_publisher_open_edit_requests") > 0 || bulk_request.is_finished()
+        });
+        (fixture.apply_edits(vec![correction], None).unwrap(), bulk_request.join().unwrap())
+    })
+}
+
+/// On a busy host, a correction may be sent too late. A leader that plans in order of arrival fails every attempt.
+const MAX_ATTEMPT_COUNT: usize = 5;
+
+#[test]
+fn a_correction_is_committed_while_an_earlier_bulk_request_is_planned() {
+    let fixture = start_without_pacing();
+    fixture.wait_until_all_joined();
+    let is_correction_first = |attempt: usize| {
+        let operations = create_titled_puts(&format!("guide{attempt}"), 3000);
+        let key = operations[0].key.clone();
+        let (version, bulk_result) = send_correction_after(&fixture, operations, create_put(&key, "corrected"));
+        let is_first = version < bulk_result.unwrap();
+        assert!(!is_first || fixture.read_value(&key).unwrap() == "imported");
+        is_first
+    };
+    assert!((0..MAX_ATTEMPT_COUNT).any(is_correction_first));
+}
+
+#[test]
+fn a_bulk_request_changes_nothing_if_a_correction_breaks_its_precondition_during_planning() {
+    let fixture = start_without_pacing();
+    fixture.wait_until_all_joined();
+    let is_rejected = |attempt: usize| {
+        let mut operations = create_titled_puts(&format!("guide{attempt}"), 3000);
+        operations[2999].precondition = Some(Precondition::Absent);
+        let [first_key, last_key] = [0, 2999].map(|index| operations[index].key.clone());
+        let (_, bulk_result) = send_correction_after(&fixture, operations, create_put(&last_key, "corrected"));
+        assert_eq!(fixture.read_value(&last_key).unwrap(), "corrected");
+        assert_eq!(fixture.read_value(&first_key).is_some(), bulk_result.is_ok());
+        bulk_result.is_err_and(|error| error.code == ErrorCode::PreconditionFailed)
+    };
+    assert!((0..MAX_ATTEMPT_COUNT).any(is_rejected));
+}
+
+#[test]
+fn only_single_edits_compress_search_index_lists_while_other_edits_wait() {
+    let fixture = start_without_pacing();
+    fixture.wait_until_all_joined();
+    let count_lists = || read_metric(&fixture, fixture.wait_for_leader(), "tpir_publisher_blocking_index_lists_total");
+    fixture.apply_edits(create_titled_puts("guide", 500), None).unwrap();
+    fixture.import_records("weekly", create_titled_puts("short", 2));
+    assert_eq!(count_lists(), 0);
+    fixture.apply_edits(create_titled_puts("correction", 1), None).unwrap();
+    assert!(count_lists() >= 6);
+}
