@@ -10,9 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tpir_store::Position;
 use tpir_table::{Hash, LayoutId};
 
@@ -51,7 +49,7 @@ type CacheContext = (LayoutId, Option<Hash>);
 pub struct BulkPreparation {
     replica: Arc<Replica>,
     session: Arc<Session>,
-    trial: Option<BoxFuture<'static, Result<Trial>>>,
+    trial: Option<JoinHandle<Result<Trial>>>,
 }
 
 impl BulkPreparation {
@@ -76,7 +74,7 @@ impl BulkPreparation {
         let Some(trial) = &mut self.trial else { return std::future::pending().await };
         let result = trial.await;
         self.trial = None;
-        result
+        result?
     }
 
     /// Returns the requests of `trial`, or starts another trial if too much of its work is outdated at `head`.
@@ -102,7 +100,7 @@ impl BulkPreparation {
             bulk.trial_count += 1;
             Ok(Trial { bulk, head, cache_context, started_at })
         };
-        self.trial = Some(run_in_bulk_pool(run_trial).boxed());
+        self.trial = Some(tokio::spawn(run_in_bulk_pool(run_trial)));
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use tpir_fixtures::{fetch_http, wait_until};
+use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, Operation, Precondition};
 
 use crate::fixture::{Fixture, create_put};
@@ -31,8 +31,7 @@ fn create_titled_puts(prefix: &str, record_count: usize) -> Vec<Operation> {
 
 fn read_metric(fixture: &Fixture, replica_index: usize, name: &str) -> u64 {
     let address = fixture.publisher_configs[replica_index].node.metrics_listen.unwrap();
-    let text = fetch_http(address, "/metrics").unwrap().into_body();
-    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+    fetch_metric(address, name).unwrap() as u64
 }
 
 /// Sends `correction` once `operations` are queued. Returns its version and their result.
