@@ -9,20 +9,20 @@ touches. All runs share one cluster, whose publishers restart with the build und
 
 import argparse
 import concurrent.futures
+import contextlib
 import itertools
 import json
 import random
-import re
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "reproductions/storage"))
-import storage_cluster
-from storage_cluster import Cluster, EditClient, require_condition, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "reproductions"))
+from fixture.cluster import Cluster
+from fixture.edit_api import EditClient
+from fixture.scenario import require_condition
 
 EDITS_PER_SECOND = 8.3
 MAX_BULK_RECORD_COUNT = 10_000
@@ -37,7 +37,7 @@ class Workload:
         self.cluster, self.random = cluster, random.Random(1)
         self.edited_records, self.records = records[:SINGLE_EDIT_KEY_COUNT], records[SINGLE_EDIT_KEY_COUNT:]
         self.record_count = min(len(records) // 5, MAX_BULK_RECORD_COUNT)
-        self.run_numbers, self.clients, self.import_id = itertools.count(), threading.local(), ""
+        self.run_numbers, self.client, self.import_id = itertools.count(), EditClient(cluster), ""
 
     def choose_title(self) -> str:
         first, second = (record["title"].split(": ") for record in self.random.sample(self.records, 2))
@@ -48,16 +48,10 @@ class Workload:
         return [{**record, "title": self.choose_title()} for record in records]
 
     def apply_operations(self, operations: list[Record]) -> None:
-        if not hasattr(self.clients, "client"):
-            self.clients.client = EditClient(self.cluster)
-            self.clients.client.replica_index = self.cluster.publishers.index(self.leader)
-        client = self.clients.client
-        require_condition(client.apply_operations(operations, str(time.time_ns()), 60), client.last_reply)
+        require_condition(self.client.apply_operations(operations, 120), "an edit was not acknowledged")
 
     def prepare_scenario(self, scenario: str, editor: str) -> Callable[[], object]:
         """`revert` undoes the preceding import, and `deletions` removes the records of `additions`."""
-        self.leader = require_condition(wait_until(self.cluster.find_leader, 60), "no replica leads")
-        self.clients = threading.local()
         self.apply_operations([{"op": "put", "key": "warm-up", "value": "1"}])
         run_number, options = next(self.run_numbers), []
 
@@ -118,19 +112,16 @@ def main() -> None:
     arguments = parser.parse_args()
     with arguments.table.open() as table_file:
         records = [json.loads(line) for line in itertools.islice(table_file, 100_000)]
-    with Cluster(("--import", arguments.table)) as cluster:
-        for name in cluster.publishers:
-            path = cluster.get_config_path(name)
-            text = re.sub(r"(?m)^log_filter = .*$", "", path.read_text())
-            path.write_text(text.replace("[node]", '[node]\nlog_filter = "warn,tpir=info,tpir_publisher::leader=debug"'))
-        cluster.start_nodes()
-        cluster.wait_until_ready(timeout_seconds=60)
+    builds = [(name, paths.split(",")) for name, paths in (build.split("=") for build in arguments.build)]
+    with contextlib.closing(Cluster()) as cluster:
+        cluster.binary = builds[0][1][0]
+        cluster.create_local("--import", arguments.table.resolve())
+        cluster.start_nodes(*cluster.list_nodes())
+        cluster.wait_until_ready(*cluster.list_nodes())
         workload = Workload(cluster, records)
-        for build in arguments.build * arguments.repeats:
-            name, paths = build.split("=")[0], build.split("=")[1].split(",")
+        for name, paths in builds * arguments.repeats:
             cluster.stop_nodes(*cluster.publishers)
-            storage_cluster.TPIR = paths[0]
-            cluster.start_nodes(*cluster.publishers)
+            cluster.start_nodes(*cluster.publishers, binary=paths[0])
             for scenario in arguments.scenario:
                 seconds, latencies = workload.measure_latencies(workload.prepare_scenario(scenario, paths[-1]))
                 p50, p99 = (latencies[int(len(latencies) * quantile)] for quantile in (0.5, 0.99))

@@ -37,9 +37,6 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// The limit on the operations of one [`EditRequest`].
 pub const MAX_OPERATION_COUNT: usize = 10_000;
-/// Imports and reverts end a request once it adds or removes this many titles. Every node applies a request in one step,
-/// for which single edits wait. Smaller requests would rewrite the lists of common words more often.
-pub const PART_TITLE_CHANGE_COUNT: usize = 400;
 
 /// A 32-byte hash, in hexadecimal on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -137,6 +134,13 @@ pub enum Precondition {
 /// in place takes about as long as the relayout of five records (journal/import-speed.md).
 pub fn compute_min_deferred_title_count(record_count: u64) -> u64 {
     (record_count / 5).max(2000)
+}
+
+/// Returns the number of added and removed titles at which an import or a revert ends a request. Every node applies a
+/// request in one step, for which single edits wait. The titles of a smaller table share more lists, so more of them
+/// rewrite the same number of bytes (journal/edits-during-imports.md).
+pub fn compute_part_title_change_count(record_count: u64) -> usize {
+    (40_000_000 / record_count.max(1)).max(400) as usize
 }
 
 impl Operation {

@@ -69,10 +69,10 @@ pub async fn apply_import(
     let sender =
         BatchSender { client, file: Some(file), options: plan.options, defer_index, base_version: plan.base_version };
     for edits in [&mut plan.puts, &mut plan.deletions] {
-        write_edits(&sender, edits, &mut outcome, &report_progress).await?;
+        write_edits(&sender, edits, table.record_count + plan.counts.added, &mut outcome, &report_progress).await?;
     }
     let (sender, mut confirmation) = (BatchSender { defer_index: false, ..sender }, ImportOutcome::default());
-    match write_edits(&sender, &mut plan.confirmations, &mut confirmation, drop).await {
+    match write_edits(&sender, &mut plan.confirmations, table.record_count, &mut confirmation, drop).await {
         // A later import confirms these corrections.
         Err(error) if is_history_limit_error(&error) => {}
         result => result?,
@@ -89,9 +89,11 @@ fn is_history_limit_error(error: &anyhow::Error) -> bool {
     matches!(reply.code, ErrorCode::Forbidden | ErrorCode::ConfirmationRequired | ErrorCode::TableFull)
 }
 
+/// `record_count` includes the records that the import adds.
 async fn write_edits(
     sender: &BatchSender<'_>,
     edits: &mut [PendingEdit],
+    record_count: u64,
     outcome: &mut ImportOutcome,
     report_progress: impl Fn(u64),
 ) -> Result<()> {
@@ -99,7 +101,7 @@ async fn write_edits(
         return Ok(());
     }
     let table = sender.client.get_table_info().await?;
-    let batches = plan_batches(edits, &table)?;
+    let batches = plan_batches(edits, &table, record_count)?;
     // The quota is checked for each request, so those that free some of it complete before the others start.
     let (shrinking_batches, other_batches) =
         batches.into_iter().partition(|batch| table.max_added_bytes.is_some() && sum_quota_bytes(batch) < 0);
@@ -111,7 +113,7 @@ async fn write_edits(
 
 /// Returns what the puts of `plan` add to the quota of bytes, or `None` if none of their requests adds to it.
 pub fn measure_quota_growth(plan: &mut ImportPlan, table: &TableInfo) -> Result<Option<i64>> {
-    let batches = plan_batches(&mut plan.puts, table)?;
+    let batches = plan_batches(&mut plan.puts, table, table.record_count + plan.counts.added)?;
     let byte_counts = batches.into_iter().map(sum_quota_bytes);
     Ok(byte_counts.clone().any(|byte_count| byte_count > 0).then(|| byte_counts.sum()))
 }
@@ -120,9 +122,13 @@ fn sum_quota_bytes(batch: &[PendingEdit]) -> i64 {
     batch.iter().map(|edit| edit.added_quota_bytes).sum()
 }
 
-fn plan_batches<'a>(edits: &'a mut [PendingEdit], table: &TableInfo) -> Result<Vec<&'a [PendingEdit]>> {
+fn plan_batches<'a>(
+    edits: &'a mut [PendingEdit],
+    table: &TableInfo,
+    record_count: u64,
+) -> Result<Vec<&'a [PendingEdit]>> {
     let directory = Directory::from_bytes(&table.directory).context("cannot decode the table's directory")?;
-    Ok(split_into_batches(edits, &directory, table.row_bytes))
+    Ok(split_into_batches(edits, &directory, table.row_bytes, record_count))
 }
 
 async fn send_batches(

@@ -1,9 +1,12 @@
 //! Makes deferred records searchable when no relayout is possible. It writes no record.
 
-use tpir_protocol::edit::{ErrorCode, PART_TITLE_CHANGE_COUNT};
+use tpir_protocol::edit::ErrorCode;
 use tpir_protocol::history::{ActivityRequest, ChangeKind, OWNER_NAME};
 
 use crate::{ApiClient, ApiError};
+
+/// The titles of a request share lists, which are rewritten once.
+const BATCH_KEY_COUNT: usize = 500;
 
 /// Indexes the records of this editor's newest imports and reverts: those after `start_version`, and enough earlier ones
 /// to account for `earlier_count` deferred records. Returns a version in which searches find them, or 0 if there is none.
@@ -27,7 +30,7 @@ pub async fn index_deferred_records(
         let edits =
             page.edits.into_iter().filter(|edit| edit.origin.import_id.is_some() && edit.change != ChangeKind::Deleted);
         let keys = Vec::from_iter(edits.map(|edit| edit.key));
-        let mut batches = Vec::from_iter(keys.chunks(PART_TITLE_CHANGE_COUNT));
+        let mut batches = Vec::from_iter(keys.chunks(BATCH_KEY_COUNT));
         while let Some(batch) = batches.pop() {
             match client.index_records(batch).await {
                 Err(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge && batch.len() > 1 => {

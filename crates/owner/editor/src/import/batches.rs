@@ -1,6 +1,6 @@
 //! Groups edits into requests. The publisher paces rewritten rows, so the edits of a row are kept adjacent.
 
-use tpir_protocol::edit::{MAX_OPERATION_COUNT, PART_TITLE_CHANGE_COUNT};
+use tpir_protocol::edit::{MAX_OPERATION_COUNT, compute_part_title_change_count};
 use tpir_table::Directory;
 
 use super::plan::PendingEdit;
@@ -11,10 +11,13 @@ const MAX_BATCH_CONTENT_BYTES: u64 = 1 << 20;
 const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
 
 /// Sorts `edits` by row and splits them. A batch ends with the edit that reaches a limit.
+///
+/// `record_count` includes the records that the import adds.
 pub(super) fn split_into_batches<'a>(
     edits: &'a mut [PendingEdit],
     directory: &Directory,
     row_bytes: u64,
+    record_count: u64,
 ) -> Vec<&'a [PendingEdit]> {
     let locate_edit = |edit: &PendingEdit| directory.locate_variable_time(edit.key.as_bytes());
     edits.sort_by_cached_key(locate_edit);
@@ -27,7 +30,7 @@ pub(super) fn split_into_batches<'a>(
         size.row_count += u64::from(last_row_index.replace(row_index) != Some(row_index));
         // The words of a replaced text are in the search index too, so it counts as one title.
         size.title_change_count += usize::from(edit.title_change_count).max((!edit.is_addition).into());
-        if size.is_full(row_bytes) || index + 1 == edits.len() {
+        if size.is_full(row_bytes, record_count) || index + 1 == edits.len() {
             batches.push(&edits[index + 1 - size.edit_count..=index]);
             size = BatchSize::default();
         }
@@ -44,11 +47,11 @@ struct BatchSize {
 }
 
 impl BatchSize {
-    fn is_full(&self, row_bytes: u64) -> bool {
+    fn is_full(&self, row_bytes: u64, record_count: u64) -> bool {
         self.edit_count >= MAX_BATCH_EDIT_COUNT
             || self.content_bytes >= MAX_BATCH_CONTENT_BYTES
             || self.row_count * row_bytes >= MAX_BATCH_ROW_BYTES
-            || self.title_change_count >= PART_TITLE_CHANGE_COUNT
+            || self.title_change_count >= compute_part_title_change_count(record_count)
     }
 }
 
@@ -70,7 +73,7 @@ mod tests {
             title_change_count: 0,
             added_quota_bytes: 0,
         }));
-        let batches = split_into_batches(&mut edits, &directory, 20_000);
+        let batches = split_into_batches(&mut edits, &directory, 20_000, 20_000);
         let keys = BTreeSet::from_iter(batches.iter().copied().flatten().map(|edit| &edit.key));
         assert_eq!(keys.len(), 20_000);
         let count_rows = |batch: &&[PendingEdit]| {
@@ -79,12 +82,18 @@ mod tests {
         assert_eq!(batches.len(), 20);
         assert!(batches.iter().map(count_rows).sum::<usize>() < 1000 + batches.len());
 
-        for (is_addition, title_change_count, expected_edit_count) in [(true, 1, 400), (false, 0, 400), (false, 2, 200)]
-        {
-            edits
-                .iter_mut()
-                .for_each(|edit| (edit.is_addition, edit.title_change_count) = (is_addition, title_change_count));
-            let batches = split_into_batches(&mut edits, &directory, 20_000);
+        // A replaced text counts as one title change, and a replaced title as two.
+        for (record_count, is_addition, title_change_count, expected_edit_count) in [
+            (1_000_000, true, 1, 400),
+            (1_000_000, false, 0, 400),
+            (1_000_000, false, 2, 200),
+            (50_000, false, 2, 400),
+            (25_000, false, 2, 800),
+        ] {
+            for edit in &mut edits {
+                (edit.is_addition, edit.title_change_count) = (is_addition, title_change_count);
+            }
+            let batches = split_into_batches(&mut edits, &directory, 20_000, record_count);
             assert_eq!(batches.iter().map(|batch| batch.len()).max(), Some(expected_edit_count));
         }
     }

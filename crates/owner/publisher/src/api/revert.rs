@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::{Extension, Json};
 use futures::future::join_all;
 use tpir_protocol::edit::{
-    AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation, PART_TITLE_CHANGE_COUNT,
+    AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation, compute_part_title_change_count,
 };
 use tpir_protocol::history::{EditNote, LaterEdit, RevertReply, RevertRequest};
 use tpir_table::MatrixId;
@@ -19,7 +19,7 @@ use super::state::{run_blocking, run_long_read};
 use super::validation::parse_json;
 use crate::history::{PageRetry, RevertPage, find_added_page, plan_revert_page};
 use crate::quota::create_quota_key;
-use crate::rejection::create_invalid_error;
+use crate::rejection::{create_invalid_error, create_unavailable_error};
 use crate::session::Request;
 
 /// A page lists its remaining keys as later edits after this many attempts in which other edits overtook them all.
@@ -126,8 +126,11 @@ async fn apply_page(
     let mut skipped_keys = HashSet::new();
     // An operation may replace a title, which is two changes. A page defers the index if it mostly restores deletions.
     let is_deferred = operations.iter().any(|operation| operation.defer_index);
-    let part_operation_count = if is_deferred { MAX_OPERATION_COUNT } else { PART_TITLE_CHANGE_COUNT / 2 };
-    let mut parts = Vec::from_iter(operations.chunks(part_operation_count));
+    let view = caller.state.replica.table.store.get_view().map_err(create_unavailable_error)?;
+    let change_count = compute_part_title_change_count(view.get_manifest().matrices.records.record_count);
+    drop(view);
+    let max_part_length = if is_deferred { MAX_OPERATION_COUNT } else { MAX_OPERATION_COUNT.min(change_count / 2) };
+    let mut parts = Vec::from_iter(operations.chunks(max_part_length));
     // The parts are queued together, so that the page waits behind other bulk requests only once.
     let apply_part =
         |part: &[Operation]| apply_operations(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone());
