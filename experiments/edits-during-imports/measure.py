@@ -25,7 +25,6 @@ from fixture.edit_api import EditClient
 from fixture.scenario import require_condition
 
 EDITS_PER_SECOND = 8.3
-MAX_BULK_RECORD_COUNT = 10_000
 SINGLE_EDIT_KEY_COUNT = 200
 SCENARIOS = ["idle", "titles", "revert", "texts", "additions", "deletions", "values", "request"]
 
@@ -33,10 +32,10 @@ Record = dict[str, str]
 
 
 class Workload:
-    def __init__(self, cluster: Cluster, records: list[Record]) -> None:
+    def __init__(self, cluster: Cluster, records: list[Record], max_record_count: int) -> None:
         self.cluster, self.random = cluster, random.Random(1)
         self.edited_records, self.records = records[:SINGLE_EDIT_KEY_COUNT], records[SINGLE_EDIT_KEY_COUNT:]
-        self.record_count = min(len(records) // 5, MAX_BULK_RECORD_COUNT)
+        self.record_count = min(len(records) // 5, max_record_count)
         self.run_numbers, self.client, self.import_id = itertools.count(), EditClient(cluster), ""
 
     def choose_title(self) -> str:
@@ -109,6 +108,7 @@ def main() -> None:
     parser.add_argument("--build", action="append", required=True, metavar="NAME=PUBLISHER[,EDITOR]")
     parser.add_argument("--scenario", action="append", required=True, choices=SCENARIOS)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--max-bulk-records", type=int, default=10_000)
     arguments = parser.parse_args()
     with arguments.table.open() as table_file:
         records = [json.loads(line) for line in itertools.islice(table_file, 100_000)]
@@ -118,7 +118,7 @@ def main() -> None:
         cluster.create_local("--import", arguments.table.resolve())
         cluster.start_nodes(*cluster.list_nodes())
         cluster.wait_until_ready(*cluster.list_nodes())
-        workload = Workload(cluster, records)
+        workload = Workload(cluster, records, arguments.max_bulk_records)
         for name, paths in builds * arguments.repeats:
             cluster.stop_nodes(*cluster.publishers)
             cluster.start_nodes(*cluster.publishers, binary=paths[0])

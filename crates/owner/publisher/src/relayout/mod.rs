@@ -95,7 +95,7 @@ pub async fn run_relayouts(
         }
         let job = tokio::select! {
             job = session.relayout.wait_for_job(None) => job,
-            result = policy.wait_until_due(replica) => {
+            result = policy.wait_until_due(replica, &session.queue) => {
                 session.relayout.submit_request(Default::default(), true, result?.get_manifest())
             }
         };
@@ -120,7 +120,7 @@ impl JobRunner<'_> {
         let prepare_switch = async {
             let deadline = Instant::now() + IMPORT_TIMEOUT;
             let may_wait = || self.follows_overflow && !job.request.dry_run && Instant::now() < deadline;
-            while may_wait() && !is_edit_rate_low(&self.replica.table.store).await? {}
+            while may_wait() && !is_edit_rate_low(&self.replica.table.store, &self.session.queue).await? {}
             let Some(draft) = build_draft(self.replica, self.session, job).await? else { return Ok(None) };
             self.distribute_draft(self.shorten_tail(draft).await?).await.map(Some)
         };

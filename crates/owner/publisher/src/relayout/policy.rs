@@ -14,6 +14,7 @@ use tpir_table::{Dictionary, Geometry, Manifest, MatrixId, MatrixSize, Record, i
 use crate::index::{choose_index_revision, is_index_outdated};
 use crate::local_table::read_row_records;
 use crate::replica::Replica;
+use crate::session::RequestQueue;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// Above this rate of changed rows or added records, an import is running. Production edits change about 25 rows.
@@ -49,7 +50,8 @@ pub fn is_worth_switching(old: LayoutFigures, new: LayoutFigures) -> bool {
 }
 
 /// Watches the records matrix for [`CHECK_INTERVAL`]. The index is no measure: one title rewrites dozens of its rows.
-pub async fn is_edit_rate_low(store: &Store) -> Result<bool> {
+/// An import of titles may change few records a second, so its requests in `queue` count whatever their rate.
+pub async fn is_edit_rate_low(store: &Store, queue: &RequestQueue) -> Result<bool> {
     let read_leaves = || {
         let store = store.clone();
         run_blocking(move || {
@@ -57,12 +59,14 @@ pub async fn is_edit_rate_low(store: &Store) -> Result<bool> {
             anyhow::Ok((view.get_manifest().matrices.records.record_count, leaves.records))
         })
     };
+    let old_step_count = queue.count_import_steps();
     let (old_record_count, old_leaves) = read_leaves().await?;
     sleep(CHECK_INTERVAL).await;
     let (record_count, leaves) = read_leaves().await?;
     let unchanged_row_count = std::iter::zip(&old_leaves, &leaves).filter(|(old, new)| old == new).count();
     let change_count = record_count.abs_diff(old_record_count).max((leaves.len() - unchanged_row_count) as u64);
-    Ok(change_count <= MAX_CHANGES_PER_SECOND * CHECK_INTERVAL.as_secs())
+    Ok(queue.count_import_steps() == old_step_count
+        && change_count <= MAX_CHANGES_PER_SECOND * CHECK_INTERVAL.as_secs())
 }
 
 impl RelayoutPolicy {
@@ -80,9 +84,9 @@ impl RelayoutPolicy {
     }
 
     /// Returns the newest version once a relayout is likely to pay and to succeed.
-    pub async fn wait_until_due(&mut self, replica: &Arc<Replica>) -> Result<View> {
+    pub async fn wait_until_due(&mut self, replica: &Arc<Replica>, queue: &RequestQueue) -> Result<View> {
         loop {
-            let is_quiet = is_edit_rate_low(&replica.table.store).await?;
+            let is_quiet = is_edit_rate_low(&replica.table.store, queue).await?;
             let (view, now) = (replica.table.store.get_view()?, Instant::now());
             let matrix = view.get_manifest().matrices.records.clone();
             if std::mem::replace(&mut self.geometry, matrix.geometry) != matrix.geometry {

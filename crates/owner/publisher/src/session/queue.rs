@@ -1,6 +1,7 @@
 //! The requests that wait for a version.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -25,6 +26,7 @@ pub struct QueuedRequest {
 pub struct RequestQueue {
     classes: [Mutex<VecDeque<QueuedRequest>>; 2],
     arrival: Notify,
+    import_step_count: AtomicU64,
 }
 
 impl RequestQueue {
@@ -44,7 +46,15 @@ impl RequestQueue {
 
     pub fn pop_front(&self, class: RequestClass) -> Option<QueuedRequest> {
         let mut queue = self.classes[class as usize].lock();
-        std::iter::from_fn(|| queue.pop_front()).find(|queued| !queued.reply.is_closed())
+        let queued = std::iter::from_fn(|| queue.pop_front()).find(|queued| !queued.reply.is_closed())?;
+        let is_import_step = class == RequestClass::Bulk && queued.request.import_id.is_some();
+        self.import_step_count.fetch_add(is_import_step.into(), Ordering::Relaxed);
+        Some(queued)
+    }
+
+    /// Rises whenever the leader takes a bulk request of an import or a revert.
+    pub fn count_import_steps(&self) -> u64 {
+        self.import_step_count.load(Ordering::Relaxed)
     }
 
     pub fn count_requests(&self, class: RequestClass) -> usize {
