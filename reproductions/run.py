@@ -53,6 +53,7 @@ CAMPAIGN_CHECKER_RUNS = (
     "checkers/random_group_changes.py 1 100",
     "checkers/random_procedures.py 2 300",
     "checkers/random_owner_procedures.py 1 600",
+    "checkers/search_index_upgrade.py",
 )
 
 

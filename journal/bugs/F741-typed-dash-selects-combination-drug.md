@@ -8,3 +8,5 @@
   always comes first was rejected: `freezer - 70 C` would list +70 before -70.
 - **Cost:** `base excess - 5` prefers the title with -5 only among equal titles.
 - **Test:** `crates/core/search/tests/notation.rs`.
+
+The guess behind this fix is gone. The [closed rule](../search-tokens.md#what-the-rule-costs) orders some of these cases differently.

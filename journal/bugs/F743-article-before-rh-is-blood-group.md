@@ -6,3 +6,5 @@
 - **Fix:** The reader decides from the case and the neighbouring words. The index keeps its postings, so its revision stays.
 - **Cost:** An all-lowercase `a rh negative plasma` is searched without the group. `group a` and `A` keep it.
 - **Test:** `crates/core/search/tests/notation.rs`.
+
+The guess behind this fix is gone. The [closed rule](../search-tokens.md#what-the-rule-costs) orders some of these cases differently.

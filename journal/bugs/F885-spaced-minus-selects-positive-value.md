@@ -1,7 +1,5 @@
 # F885: a spaced minus lists the positive value first
 
-The bug is open.
-
 - **Found by:** An independent model tester.
 - **Symptom:** `glasses - 6 diopters` lists `+6 diopters` first. Likewise `T-score - 2.5` for `T-score of -2.5`,
   `base excess - 5`, `RASS - 2` and `conservar - 20 grados`.
@@ -9,5 +7,5 @@ The bug is open.
   fix stays: a typed dash is more often punctuation than a minus, and F741 affected doses.
 - **Failed attempt:** The dash selected any number with a written minus, except before a unit such as mg or ml, or an
   English unit of time. That caused the worse [F972](F972-spaced-dash-selects-dose-decrease.md), and was undone.
-- **Left to try:** Add diopters, base excess and "score of" to the list.
-- **Test:** `reproductions/page/spaced_minus_selects_positive_value.mjs`, an expected failure.
+- **Fix:** The [closed rule for tokens](../search-tokens.md) flags a detached sign as approximate, and prefers a title that has that sign after the same word.
+- **Test:** See `covered_by` in `reproductions/bugs.toml`.

@@ -5,3 +5,5 @@
 - **Cause:** The fix of F752 compared only the end of the name with `T值`.
 - **Fix:** No Latin letter may precede the `T` or `Z`.
 - **Test:** `crates/core/search/tests/notation.rs`.
+
+The guess behind this fix is gone. The [closed rule](../search-tokens.md#what-the-rule-costs) orders some of these cases differently.

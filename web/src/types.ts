@@ -113,7 +113,7 @@ export interface SearchResults {
   hits: SearchHit[];
   /** Whether `hits` has every title in the table that matches all words of the term. */
   isExhaustive: boolean;
-  /** Whether every hit lacks a word, number or sign of the term, or has it only after a spelling correction. */
+  /** Whether the first hit is neither pinned nor has every typed word, number and sign in its title or keywords. */
   isApproximate: boolean;
   /** Whether the hits are approximate and the first matches less than half of the term. Tell the reader. */
   isWeak: boolean;

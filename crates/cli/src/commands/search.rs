@@ -76,8 +76,10 @@ fn describe_results(results: &SearchResults) -> Option<&'static str> {
     Some(match (results.hits.is_empty(), results.is_approximate, results.is_exhaustive) {
         (true, _, _) => "no titles found",
         _ if results.is_weak => "these match only a small part of the term, and may be on other subjects",
-        (_, true, true) => "no title has all the words as typed; these are the closest",
-        (_, true, false) => "none of these has all the words as typed, but another title may; type more of the title",
+        (_, true, true) => "approximate: the first title does not have all the words, numbers and signs as typed",
+        (_, true, false) => {
+            "approximate: the first title does not have all the words, numbers and signs as typed, but another may"
+        }
         (_, false, false) => "more titles may match; type more of the title",
         (_, false, true) => return None,
     })

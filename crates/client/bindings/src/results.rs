@@ -54,7 +54,7 @@ pub struct SearchResults {
     pub hits: Vec<SearchHit>,
     /// Whether `hits` has every title in the table that matches all words of the term.
     pub is_exhaustive: bool,
-    /// Whether every hit lacks a word, number or sign of the term, or has it only after a spelling correction.
+    /// Whether the first hit is neither pinned nor has every typed word, number and sign in its title or keywords.
     pub is_approximate: bool,
     /// Whether the hits are approximate and the first matches less than half of the term. Tell the reader.
     pub is_weak: bool,

@@ -15,10 +15,9 @@ pub(crate) struct Coverage {
     pub literal_words: u16,
     /// The record has only a correction, a guessed stem, another sign or another number.
     pub substituted_words: u16,
-    /// The stop words of the term that are designations in the title, as "im" is in "Adrenaline IM", and its numbers
-    /// after a dash that are negative temperatures or scores there.
+    /// The stop words and detached signs of the term that have a meaning in the title, as "im" has in "Adrenaline IM".
     pub designation_count: u8,
-    /// Whether the title has some word only joined, split or in one of two readings.
+    /// Whether the title has some word only joined, split or respelled.
     pub has_joined_word: bool,
 }
 
@@ -27,7 +26,7 @@ fn contains_all(set: u16, subset: u16) -> bool {
 }
 
 impl Coverage {
-    /// Adds one more word, for the result of [`crate::matching::changes_meaning`].
+    /// Adds one more word, which a record lacks if it `is_opposite`: only one side negates some word.
     pub fn add_polarity(&mut self, is_opposite: bool) {
         let bit = 1 << MAX_WORD_COUNT;
         if is_opposite {

@@ -28,7 +28,7 @@ impl EditorScopes {
     }
 
     /// Returns `false` if the scope is new and does not fit.
-    pub(crate) fn add_scope(&mut self, prefixes: &[String]) -> bool {
+    pub(crate) fn add_scope(&mut self, prefixes: &[String], fits_page: impl Fn(&Self) -> bool) -> bool {
         /// Every reader downloads the prefixes.
         const MAX_TOTAL_BYTES: usize = 32 << 10;
         if self.has_scope(prefixes) {
@@ -39,8 +39,7 @@ impl EditorScopes {
         extended.prefixes.sort();
         extended.prefixes.dedup();
         let total_bytes: usize = extended.prefixes.iter().map(|(prefix, _)| prefix.len() + 3).sum();
-        let fits = total_bytes <= MAX_TOTAL_BYTES
-            && extended.measure_page_bytes() <= crate::writer::page_budget::MAX_SCOPES_BYTES;
+        let fits = total_bytes <= MAX_TOTAL_BYTES && fits_page(&extended);
         if fits {
             *self = extended;
         }

@@ -11,9 +11,10 @@ use constriction::stream::model::{DecoderModel, EncoderModel, EntropyModel};
 use constriction::stream::queue::{RangeDecoder, SmallRangeDecoder};
 use tpir_table::{MAX_KEY_BYTES, MAX_TITLE_BYTES};
 
+use crate::error::IndexError;
 use crate::list::OwnedEntry;
 use crate::text::STOP_WORDS;
-use crate::{IndexError, Vocabulary};
+use crate::vocabulary::Vocabulary;
 
 /// Bounds the reader's work.
 pub(crate) const MAX_ENTRY_COUNT: usize = 768;

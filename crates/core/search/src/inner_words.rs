@@ -1,5 +1,5 @@
 //! Words inside a word: after an attached article, in a script without spaces, or in a code such as `hba1c`. A change
-//! here needs a new [`crate::vocabulary::INDEX_REVISION`].
+//! here needs a new [`crate::parameters::INDEX_REVISION`].
 
 /// Longer words with digits are identifiers, whose parts nobody types.
 const MAX_CODE_BYTES: usize = 12;
@@ -20,12 +20,12 @@ pub(crate) fn list_inner_words(word: &str) -> impl Iterator<Item = &str> {
 /// Returns whether a title can have the typed `word` inside one of its words.
 pub(crate) fn can_be_inner_word(word: &str) -> bool {
     let starts_attached_word = |first| starts_syllable(first) || matches!(first, '\u{5D0}'..='\u{6D3}');
-    word.chars().nth(1).is_some() && (has_digit(word) || word.starts_with(starts_attached_word))
+    word.chars().nth(1).is_some() && (word.starts_with(starts_attached_word) || has_digit(word))
 }
 
 /// Returns whether the typed `word` starts inside `other`.
 pub(crate) fn has_inner_word(other: &str, word: &str) -> bool {
-    can_be_inner_word(word) && list_inner_words(other).any(|suffix| suffix.starts_with(word))
+    can_be_inner_word(word) && other.contains(word) && list_inner_words(other).any(|suffix| suffix.starts_with(word))
 }
 
 /// Returns `word` without the Arabic article and what precedes it, if it has one.
@@ -39,17 +39,17 @@ pub(crate) fn strip_article(word: &str) -> Option<&str> {
 
 fn is_word_boundary(prefix: &str, suffix: &str) -> bool {
     let is_digit = |character: char| character.is_ascii_digit();
-    if !can_be_inner_word(suffix) {
-        false
-    } else if suffix.starts_with(starts_syllable) {
+    let is_boundary = if suffix.starts_with(starts_syllable) {
         // Thai and Lao write these vowels before their consonant.
         !prefix.ends_with(|last| matches!(last, '\u{E40}'..='\u{E44}' | '\u{EC0}'..='\u{EC4}'))
     } else if suffix.starts_with(|first: char| first.is_ascii()) {
         suffix.len() <= MAX_CODE_BYTES && !(prefix.ends_with(is_digit) && suffix.starts_with(is_digit))
     } else {
         ARABIC_PREFIXES.contains(&prefix)
-            || (prefix.chars().count() <= 3 && prefix.trim_start_matches(HEBREW_PREFIX_LETTERS).is_empty())
-    }
+            || (prefix.chars().nth(3).is_none() && prefix.trim_start_matches(HEBREW_PREFIX_LETTERS).is_empty())
+    };
+    // This comes last, because it can read the whole suffix.
+    is_boundary && can_be_inner_word(suffix)
 }
 
 /// Consonants and leading vowels of Thai, Lao, Burmese and Khmer, and the initials of decomposed Hangul.

@@ -7,19 +7,24 @@
 //!
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
+mod boundaries;
 mod coverage;
-mod digit_groups;
+mod designations;
 mod editor_scopes;
 mod entry_codec;
+mod error;
+mod exactness;
 mod inner_words;
 mod list;
 mod matching;
-mod number;
+mod notation;
 mod page_extension;
 mod pair_page;
+mod parameters;
 mod phrases;
 mod query;
 mod ranking;
+mod results;
 mod round_delay;
 mod score;
 mod search;
@@ -31,27 +36,17 @@ mod vocabulary;
 mod writer;
 
 pub use editor_scopes::EditorScopes;
+pub use error::IndexError;
+pub use parameters::{INDEX_REVISION, LOOKUP_COUNT};
 pub use phrases::PhraseRules;
+pub use results::{MAX_HIT_COUNT, SearchHit, SearchResults};
 pub use round_delay::measure_round_delay;
-pub use search::{LOOKUP_COUNT, MAX_HIT_COUNT, Search, SearchHit, SearchResults};
+pub use search::Search;
 pub use text::split_words;
-#[cfg(not(target_family = "wasm"))]
-pub use vocabulary::INDEX_REVISION;
 pub use vocabulary::Vocabulary;
 #[cfg(not(target_family = "wasm"))]
 pub use writer::{
-    IndexBuilder, IndexEdit, Indexer, MAX_RULES_BYTES, MemoTable, RecordChange, STATISTICS_KEY, TRAINING_SAMPLE_COUNT,
-    UpdateCache, VocabularyTrainer, is_searchable, needs_rebuild, train_index_dictionary, update_index,
-    update_index_with_cache,
+    IndexBuilder, IndexEdit, Indexer, MAX_RULES_BYTES, MemoTable, PostingLocations, RecordChange, STATISTICS_KEY,
+    TRAINING_SAMPLE_COUNT, UpdateCache, VocabularyTrainer, is_searchable, needs_rebuild, train_index_dictionary,
+    update_index, update_index_with_cache, update_outdated_index,
 };
-
-/// Why the index cannot be read or changed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum IndexError {
-    #[error("a search index record is malformed")]
-    MalformedRecord,
-    #[error("the search vocabulary is malformed")]
-    MalformedVocabulary,
-    #[error("search index format version {0} is not supported")]
-    UnsupportedFormat(u8),
-}

@@ -3,9 +3,9 @@
 use serde::Deserialize;
 use tpir_table::INDEX_KEY_PREFIX;
 
-use crate::IndexError;
+use crate::error::IndexError;
+use crate::parameters::Parameters;
 use crate::text::get_prefix;
-use crate::vocabulary::Parameters;
 
 const PAIR_LIST_COUNT: u64 = 1 << 16;
 
@@ -87,6 +87,12 @@ impl ListKey {
         self.0[2..].try_into().ok().map(u64::from_le_bytes).filter(|_| self.has_kind(ListKind::PairPage))
     }
 
+    /// Returns `None` for the key of a record of the index matrix that is no list.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn parse(key: Vec<u8>) -> Option<Self> {
+        (ListKind::Term as u8..=ListKind::PairPage as u8).contains(key.get(1)?).then_some(Self(key))
+    }
+
     fn new(kind: ListKind, name: &[u8]) -> Self {
         Self([&[INDEX_KEY_PREFIX, kind as u8], &name[..name.len().min(MAX_KEY_TERM_BYTES)]].concat())
     }
@@ -108,7 +114,7 @@ pub(crate) fn hash_terms(terms: &[&str]) -> u64 {
 pub(crate) struct Entry<'a> {
     pub title: &'a str,
     pub key: &'a [u8],
-    /// The first folded keywords, separated by spaces.
+    /// The first keywords, in pieces that white space separates.
     pub keywords: &'a str,
     pub rank: i16,
 }

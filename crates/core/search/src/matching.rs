@@ -1,12 +1,10 @@
-//! Comparing one typed word with one word of a record.
+//! How closely one token of a record matches one typed token. It orders the hits; [`crate::exactness`] sets their flag.
 
-use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
-use crate::number::{continues_number, join_digit_groups, normalize_number, split_quantity};
-use crate::query::{
-    INNER_QUALITY, KNOWN_WORD_FACTOR, MAX_WORD_COUNT, PREFIX_QUALITY, QueryWord, get_correction_quality,
-};
-use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_single_character_word, is_stop_word};
-use crate::token::{Token, find_rh_sign, is_same_word};
+use crate::inner_words::{can_be_inner_word, has_inner_word, list_inner_words, strip_article};
+use crate::notation::{continues_number, is_digit, join_digit_groups};
+use crate::query::{INNER_QUALITY, KNOWN_WORD_FACTOR, PREFIX_QUALITY, QueryWord, get_correction_quality};
+use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_single_character_word};
+use crate::token::Token;
 
 /// The quality of a match with another inflection.
 pub(crate) const STEM_QUALITY: f32 = 0.95;
@@ -14,140 +12,83 @@ pub(crate) const STEM_QUALITY: f32 = 0.95;
 /// The quality of a match with a word of the opposite sign, or with another number.
 const MISMATCH_QUALITY: f32 = 0.3;
 
-/// Later tokens of a term change no title's meaning. It bounds the work for each record.
-pub(crate) const MAX_COMPARED_TOKEN_COUNT: usize = 4 * MAX_WORD_COUNT;
-
 /// How literally a record has a word of the term.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Grade {
-    /// It has the word with the opposite sign or another unit, or a number that only starts like it.
+    /// It has the word with the opposite sign or another unit, or a number that only contains it.
     Contradicted,
     /// It lacks the word, or needs a correction or a guessed stem.
     #[default]
     Approximate,
-    /// It has the number in one of two readings of a dash, a dot or a letter: "MPS I" for "mps 1".
-    Ambiguous,
-    /// The word starts a longer one, is inside one, is joined or split, shares only its stem, is only in the text, or
-    /// lacks a sign that may be punctuation.
+    /// It has the same digits in the same order with other separators, the other numeral, or a sign on one side only.
+    Respelled,
+    /// The word starts a longer one, is inside one, is joined or split, shares only its stem, or is only in the text.
     Partial,
     /// The title or a keyword has the word or an inflection, with its sign.
     Whole,
 }
 
-/// Returns whether the `typed` words are those of `title`, apart from the notation of numbers and omitted signs.
-pub(crate) fn are_equivalent(typed: &[Token], title: &[Token]) -> bool {
-    let is_equivalent = |(token, other): (&Token, &Token)| {
-        (token.text == other.text || token.has_same_number(other)) && grade_signs(token, other) > Grade::Ambiguous
-    };
-    typed.len() == title.len() && typed.iter().zip(title).all(is_equivalent)
+/// Returns whether the `typed` tokens are those of `title`, in order and with their signs.
+pub(crate) fn are_equal(typed: &[Token], title: &[Token]) -> bool {
+    let is_equal = |(token, other): (&Token, &Token)| token.text == other.text && token.has_same_signs(other);
+    typed.len() == title.len() && typed.iter().zip(title).all(is_equal)
 }
 
-/// Returns whether `title` gives some of the `typed` words another meaning.
-pub(crate) fn changes_meaning(typed: &[Token], title: &[Token]) -> bool {
-    let is_negated =
-        |tokens: &[Token], index: usize| tokens[..index].last().is_some_and(|previous| previous.text == "non");
-    let changes_token = |(index, token): (usize, &Token)| {
-        let has_unit =
-            |other: &Token| token.unit.zip(other.unit).is_some_and(|(left, right)| is_same_word(left, right));
-        // "Non-Hodgkin" is not "Hodgkin", and "1 mg 2 times" is not "2 mg".
-        let differs = |(other_index, other): (usize, &Token)| {
-            (is_negated(title, other_index) && !is_negated(typed, index))
-                || (!has_unit(other) && title.iter().any(has_unit))
-        };
-        let mut occurrences = title.iter().enumerate().filter(|(_, other)| other.text == token.text).peekable();
-        occurrences.peek().is_some() && occurrences.all(differs)
-    };
-    // "Haemophilia B" is not "haemophilia a", although "a" is a stop word.
-    let changes_letter = |pair: &[Token]| {
-        let is_letter = |token: &Token| {
-            if pair[1].text == "a" {
-                matches!(token.text.as_bytes(), [b'b'..=b'z'])
-            } else {
-                token.number.is_some_and(|number| number > 1 && token.unit.is_none())
-            }
-        };
-        let list_next_tokens = || title.windows(2).filter(|other| other[0].text == pair[0].text).map(|other| &other[1]);
-        matches!(&*pair[1].text, "a" | "i")
-            && !is_stop_word(&pair[0].text)
-            && list_next_tokens().any(is_letter)
-            && !title.iter().any(|other| other.text == pair[1].text && other.capital_count > 0)
-    };
-    let changes_volume =
-        |volume: &str| list_volumes(title).next().is_some() && list_volumes(title).all(|other| other != volume);
-    let typed = &typed[..typed.len().min(MAX_COMPARED_TOKEN_COUNT)];
-    have_opposite_polarity(typed, title)
-        || changes_blood_group(typed, title)
-        || list_volumes(typed).next().is_some_and(changes_volume)
-        || typed.windows(2).take(2 * MAX_WORD_COUNT).any(changes_letter)
-        || typed.iter().enumerate().take(2 * MAX_WORD_COUNT).any(changes_token)
-}
-
-/// Returns whether `title` has only groups other than A with the Rh sign that follows a possible article in `typed`.
-fn changes_blood_group(typed: &[Token], title: &[Token]) -> bool {
-    let mut article_indexes =
-        (0..typed.len()).filter(|&index| typed[index].text == "a" && !typed[index].is_designation);
-    let Some((sign, _)) = article_indexes.find_map(|index| find_rh_sign(&typed[index + 1..])) else { return false };
-    let groups = title.iter().filter(|token| matches!(&*token.text, "a" | "ab" | "b" | "o"));
-    let mut groups = groups.filter(|group| group.get_sign() == Some(sign)).peekable();
-    groups.peek().is_some() && groups.all(|group| typed.iter().all(|token| token.text != group.text))
-}
-
-/// Returns the millilitres of each concentration: 5 for "10 mg/5 ml", and 1 for "10 mg/ml".
-fn list_volumes(tokens: &[Token]) -> impl Iterator<Item = &str> {
-    tokens.iter().enumerate().filter_map(|(index, token)| {
-        let unit = token.unit.filter(|unit| !matches!(*unit, "%" | "ml" | "мл"))?;
-        let volume = tokens.get(index + if token.text.ends_with(unit) { 1 } else { 2 })?;
-        match (&*volume.text, volume.unit) {
-            ("ml" | "мл", _) => Some("1"),
-            (text, Some("ml" | "мл")) => Some(split_quantity(text)?.0),
-            _ => None,
-        }
-    })
-}
-
-/// Returns whether one side has only the positive, and the other only the negative form of a stop word.
-fn have_opposite_polarity(typed: &[Token], title: &[Token]) -> bool {
-    const OPPOSITES: [(&str, &[&str]); 5] = [
-        ("with", &["without"]),
-        ("can", &["cant", "cannot"]),
-        ("do", &["dont"]),
-        ("does", &["doesnt"]),
-        ("will", &["wont"]),
-    ];
-    OPPOSITES.iter().any(|&(positive, negatives)| {
-        // "Do not" is negative.
-        let find_forms = |tokens: &[Token]| {
-            let mut forms = (false, false);
-            for (index, token) in tokens.iter().enumerate() {
-                let is_negated = || tokens.get(index + 1).is_some_and(|next| next.text == "not");
-                forms.0 |= token.text == positive && !is_negated();
-                forms.1 |= negatives.contains(&&*token.text) || (token.text == positive && is_negated());
-            }
-            forms
-        };
-        let title_forms = find_forms(title);
-        title_forms.0 != title_forms.1 && find_forms(typed) == (title_forms.1, title_forms.0)
-    })
-}
-
-/// Returns the best grade that the signs, units and leading digit groups of `token` and `other` allow.
+/// Returns the best grade that the signs and units of the typed `token` and of `other` allow.
 pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
-    let lacks_sign = token.written_sign.is_some() && other.get_sign().is_none();
-    match lacks_sign {
-        _ if token.contradicts(other) => Grade::Contradicted,
-        _ if other.is_digit_group && token.preceding_number != other.preceding_number => Grade::Approximate,
-        _ if token.may_be_decimals != other.may_be_decimals => Grade::Approximate,
-        _ if token.is_negative() != other.is_negative() && token.adjacent_sign != Some('-') => Grade::Ambiguous,
-        _ if token.adjacent_sign == Some('+') && token.get_sign().is_none() && other.get_sign() == Some('-') => {
-            Grade::Ambiguous
-        }
-        true if token.requires_sign() => Grade::Approximate,
-        true => Grade::Partial,
-        false => Grade::Whole,
+    let sign_grade = match (token.get_sign(), other.get_sign()) {
+        _ if token.has_same_signs(other) => Grade::Whole,
+        (Some(sign), Some(other_sign)) if sign != other_sign => Grade::Contradicted,
+        (Some(_), Some(_)) => Grade::Respelled,
+        (Some(sign), None) if other.named_sign.is_some() => grade_possible_sign(sign, other.named_sign),
+        (Some(sign), None) => grade_possible_sign(sign, other.later_sign).min(Grade::Partial),
+        // The typed sign may be punctuation, so it contradicts only the sign before a number.
+        (None, Some(_)) if token.detached_sign.is_some() && other.leading_sign.is_none() => Grade::Whole,
+        (None, Some('+')) if token.is_number() && token.detached_sign.is_none() => Grade::Whole,
+        (None, Some(sign)) => match token.detached_sign.or(token.named_sign) {
+            None => grade_possible_sign(sign, token.later_sign).min(Grade::Partial),
+            possible_sign => grade_possible_sign(sign, possible_sign),
+        },
+        (None, None) => Grade::Whole,
+    };
+    let [symbol, other_symbol] = [token, other].map(|token| token.unit.split('/').next());
+    let unit_grade = match () {
+        _ if token.unit.is_empty() || token.unit == other.unit => Grade::Whole,
+        _ if other.unit.is_empty() || (symbol == other_symbol && !token.unit.contains('/')) => Grade::Respelled,
+        _ => Grade::Contradicted,
+    };
+    sign_grade.min(unit_grade)
+}
+
+/// Compares the `sign` that is attached on one side with what the other side has in its place.
+fn grade_possible_sign(sign: char, possible_sign: Option<char>) -> Grade {
+    match possible_sign {
+        None => Grade::Respelled,
+        Some(other_sign) if other_sign == sign => Grade::Whole,
+        Some(_) => Grade::Contradicted,
     }
 }
 
-/// Like [`compare_words`], with signs and numbers. The grade is `Contradicted` for another sign or number.
+/// Returns whether two runs of consecutive numbers have the same digits in the same groups, apart from separators that
+/// can be those of thousands. `1:1,000` and "1 in 1000" do, and `2.5` and `25` do not.
+pub(crate) fn have_same_digits(numbers: &[&Token], other_numbers: &[&Token]) -> bool {
+    let list_digits =
+        |numbers: &[&Token]| String::from_iter(numbers.iter().flat_map(|number| number.text.matches(is_digit)));
+    if list_digits(numbers).trim_start_matches('0') != list_digits(other_numbers).trim_start_matches('0') {
+        return false;
+    }
+    let [spellings, other_spellings] = [numbers, other_numbers].map(|numbers| {
+        let mut text = String::new();
+        for number in numbers {
+            text.extend((!text.is_empty() && !number.text.starts_with('.')).then_some(';'));
+            text.push_str(&number.text);
+        }
+        [join_digit_groups(&text), text].map(|text| text.replace(|character: char| !character.is_alphanumeric(), " "))
+    });
+    spellings.iter().any(|spelling| other_spellings.contains(spelling))
+}
+
+/// Returns the quality and the grade of `other` as a match of the typed `word`.
 pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) -> (f32, Grade) {
     let token = &word.token;
     // Titles have so many of these words that the comparisons below would exceed the deadline of the ranking.
@@ -155,38 +96,32 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     {
         return (0.0, Grade::Approximate);
     }
-    let is_number_of_quantity = split_quantity(&other.text).is_some_and(|(number, _)| number == token.text);
-    let (quality, grade) = if token.has_same_number(other)
-        || is_number_of_quantity
-        || is_same_code(token, other)
-        || is_same_dilution(token, other)
-    {
-        (1.0, Grade::Whole)
-    } else if token.number.is_some() && token.number == other.number && token.unit.or(other.unit).is_none() {
-        return (PREFIX_QUALITY, grade_signs(token, other).min(Grade::Ambiguous));
-    } else if may_be_decimals_of(token, other) || may_be_decimals_of(other, token) {
-        return (PREFIX_QUALITY, Grade::Ambiguous);
-    } else if may_be_same_number(token, other) {
-        return (PREFIX_QUALITY, Grade::Approximate);
-    } else {
-        compare_words(word, &other.text, other_stem)
-    };
-    let is_complete = token.is_designation || token.written_sign.is_some() || token.number.and(other.number).is_some();
-    let is_longer = other
-        .text
-        .strip_prefix(&token.text)
-        .is_some_and(|remainder| is_complete || continues_number(&token.text, remainder));
-    if grade < Grade::Whole && !other.parts.is_empty() {
-        // "BRCA1/2" has "BRCA1". "30/500" is closer to "30" than other numbers are, but "1/2" is not "1".
-        if !token.is_numeric() && other.parts[0] == token.text {
-            return (STEM_QUALITY, grade_signs(token, other).min(Grade::Partial));
-        } else if other.text.split(['/', ':']).any(|number| number == token.text) {
-            return (PREFIX_QUALITY, Grade::Contradicted);
+    // The sign of "O-" stands for the second word of "O negative".
+    if word.signed_words.iter().any(|(text, sign)| *text == other.text && Some(*sign) == other.get_sign()) {
+        return (1.0, Grade::Whole);
+    }
+    let (quality, grade) = if token.text == other.text {
+        match token.has_other_sequence(other) {
+            false => (1.0, Grade::Whole),
+            true => (PREFIX_QUALITY, if token.continues_numbers { Grade::Approximate } else { Grade::Respelled }),
         }
-    }
-    if grade < Grade::Whole && (is_longer || other.parts.contains(&token.text)) {
-        return (PREFIX_QUALITY * MISMATCH_QUALITY, Grade::Contradicted);
-    }
+    } else if let Some(number) = word.ordinal
+        && let Some(other_number) = other.parse_ordinal()
+    {
+        match other.text.starts_with(&token.text) {
+            _ if number == other_number => (PREFIX_QUALITY, Grade::Respelled),
+            true => (PREFIX_QUALITY * MISMATCH_QUALITY, Grade::Contradicted),
+            false => (0.0, Grade::Approximate),
+        }
+    } else if token.is_literal() || word.is_acronym {
+        compare_literals(token, other)
+    } else if token.unelided_text.as_ref() == Some(&other.text) {
+        (1.0, Grade::Whole)
+    } else {
+        let unelided = other.unelided_text.as_deref().map(|text| compare_words(word, text, text));
+        let (quality, grade) = compare_words(word, &other.text, other_stem);
+        unelided.filter(|unelided| unelided.0 > quality).unwrap_or((quality, grade))
+    };
     match grade_signs(token, other) {
         _ if quality == 0.0 => (0.0, Grade::Approximate),
         Grade::Contradicted => (quality * MISMATCH_QUALITY, Grade::Contradicted),
@@ -195,40 +130,37 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     }
 }
 
-fn may_be_decimals_of(token: &Token, other: &Token) -> bool {
-    token.may_lack_zero()
-        && other.text.strip_prefix("0.") == Some(&normalize_number(&token.text))
-        && !token.contradicts(other)
-}
-
-/// Returns whether the tokens are one dilution, as `1/1000` and `1:1000` are. `1/2` and `1:2` are not.
-fn is_same_dilution(token: &Token, other: &Token) -> bool {
-    let is_dilution = |text: &str| text.len() >= "1:100".len() && (text.starts_with("1:") || text.starts_with("1/"));
-    is_dilution(&token.text) && is_dilution(&other.text) && token.text[2..] == other.text[2..]
-}
-
-/// Returns whether two codes differ at most in dots, as `E119` and `E11.9` do.
-fn is_same_code(token: &Token, other: &Token) -> bool {
-    let [letters, other_letters] = [token, other].map(|token| token.text.bytes().filter(|&byte| byte != b'.'));
-    token.is_code() && token.parts.is_empty() != other.parts.is_empty() && letters.eq(other_letters)
-}
-
-/// Returns whether one of two readings makes the numbers equal: "IV" and "4", or "2.500" and "2500".
-fn may_be_same_number(token: &Token, other: &Token) -> bool {
-    let has_same_groups = |((number, _), (other_number, _)): ((&str, &str), (&str, &str))| {
-        let [digits, other_digits] = [number, other_number].map(|text| text.bytes().filter(|&byte| byte != b'.'));
-        digits.eq(other_digits)
-            && number.contains('.') != other_number.contains('.')
-            && join_digit_groups(number).and(join_digit_groups(other_number)).is_some()
-            && !token.contradicts(other)
+/// Compares two tokens of different texts, the first of which has no stem or correction.
+fn compare_literals(token: &Token, other: &Token) -> (f32, Grade) {
+    let text = &*token.text;
+    if !token.has_digit() || !other.has_digit() {
+        return (0.0, Grade::Approximate);
+    }
+    let is_respelled = if token.is_number() {
+        other.is_number() && have_same_digits(&[token], &[other])
+    } else {
+        text.contains('.') != other.text.contains('.') && text.replace('.', "") == other.text.replace('.', "")
     };
-    let is_letter = |token: &Token| !token.is_numeric() && token.text.len() == 1 && token.has_fixed_notation;
-    (token.number.is_some() && token.number == other.number && !is_letter(token) && !is_letter(other))
-        || split_quantity(&token.text).zip(split_quantity(&other.text)).is_some_and(has_same_groups)
+    let starts_word = |word: &str| word.strip_prefix(text).is_some_and(|remainder| !continues_number(text, remainder));
+    let is_list_separator = |character: char| !character.is_alphanumeric() && !matches!(character, '.' | ' ');
+    if is_respelled {
+        (PREFIX_QUALITY, Grade::Respelled)
+    } else if token.is_number() && other.text.split(is_list_separator).any(|number| number == text) {
+        // `30/500` is closer to `30` than other numbers are, but `1/2` is not `1`.
+        (PREFIX_QUALITY, Grade::Contradicted)
+    } else if starts_word(&other.text) || (!token.is_number() && other.list_index_words()[0] == text) {
+        (PREFIX_QUALITY, Grade::Partial)
+    } else if !other.is_number() && can_be_inner_word(text) && list_inner_words(&other.text).any(starts_word) {
+        (INNER_QUALITY, Grade::Partial)
+    } else if other.text.starts_with(text) || other.list_index_words().contains(&text) {
+        (PREFIX_QUALITY * MISMATCH_QUALITY, Grade::Contradicted)
+    } else {
+        (0.0, Grade::Approximate)
+    }
 }
 
 /// Returns whether one word is the other with `-ic`. The stemmer joins them, but nicotinic acid is not nicotine.
-fn differ_in_adjective_suffix(word: &str, other: &str) -> bool {
+pub(crate) fn differ_in_adjective_suffix(word: &str, other: &str) -> bool {
     let is_adjective_of =
         |adjective: &str, noun: &str| adjective.strip_suffix("ic") == Some(noun.trim_end_matches('e'));
     is_adjective_of(word, other) || is_adjective_of(other, word)
@@ -238,7 +170,7 @@ fn differ_in_adjective_suffix(word: &str, other: &str) -> bool {
 fn compare_words(word: &QueryWord, other: &str, other_stem: &str) -> (f32, Grade) {
     let text = &*word.token.text;
     let bare_text = strip_article(text).unwrap_or(text);
-    if is_same_word(text, other) {
+    if text == other {
         return (1.0, Grade::Whole);
     } else if bare_text == strip_article(other).unwrap_or(other) {
         return (STEM_QUALITY, Grade::Whole);
@@ -250,23 +182,19 @@ fn compare_words(word: &QueryWord, other: &str, other_stem: &str) -> (f32, Grade
     // The stemmer leaves derived words apart: "treat" and "treatment", "diagnos" and "diagnosi".
     let is_derived = shared_bytes >= 5 && shared_bytes + 1 >= word.stem.len().min(other_stem.len());
     let is_prefix = other.starts_with(text) || other.starts_with(bare_text);
-    let starts_word =
-        |suffix: &str| suffix.strip_prefix(bare_text).is_some_and(|rest| !continues_number(bare_text, rest));
-    // The decimals of a number are no word.
-    let is_inner = can_be_inner_word(bare_text)
-        && !(word.token.is_numeric() && split_quantity(other).is_some())
-        && list_inner_words(other).any(starts_word);
+    let is_inner = has_inner_word(other, bare_text);
     let mut quality: f32 = if is_derived { 0.6 } else { 0.0 };
     if is_prefix {
         quality = quality.max(PREFIX_QUALITY * factor);
     }
     if is_inner {
         quality = quality.max(INNER_QUALITY);
-    } else if list_inner_words(text).any(|inner_word| inner_word == other) {
+    } else if text.ends_with(other) && list_inner_words(text).any(|inner_word| inner_word == other) {
         quality = quality.max(INNER_QUALITY * other.len() as f32 / text.len() as f32);
     }
     let edit_limit = get_edit_limit(text).saturating_sub(word.is_known.into());
     if edit_limit > 0
+        && !other.contains(is_digit)
         && (compute_letter_mask(&word.stem) & !compute_letter_mask(other)).count_ones() as usize <= edit_limit
         && other.len() <= MAX_WORD_BYTES
     {

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::EditorScopes;
+use crate::editor_scopes::EditorScopes;
 use crate::phrases::PhraseRules;
 
 const WORD_PREFIX: &str = "    ";
@@ -15,7 +15,7 @@ const HEADER_CHARACTER_COUNT: usize = WORD_PREFIX.len() + 2;
 /// A later revision may append fields.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Extension {
-    /// The [`crate::vocabulary::INDEX_REVISION`] of the index.
+    /// The [`crate::parameters::INDEX_REVISION`] of the index.
     pub revision: u8,
     /// Whether a search makes one lookup fewer.
     pub is_large: bool,

@@ -4,11 +4,13 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use crate::boundaries::CONTRACTION_SUFFIXES;
+#[cfg(not(target_family = "wasm"))]
+use crate::boundaries::is_hyphenated;
 use crate::inner_words::{list_inner_words, starts_syllable};
-use crate::number::is_digit;
-use crate::text::{get_prefix, is_stop_word, stem_word};
-use crate::token::{CONTRACTION_SUFFIXES, OPTIONAL_MARKS, Token, split_revision_tokens, split_tokens};
-use crate::vocabulary::WHOLE_TERM_REVISION;
+use crate::notation::{is_digit, join_digit_groups, normalize_characters};
+use crate::text::{get_prefix, stem_word};
+use crate::token::{Token, split_normalized_tokens, split_tokens};
 
 /// The synonyms and pins of a table.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -28,8 +30,6 @@ pub(crate) struct PhraseRule {
 
 /// Letters that some keyboards type for an apostrophe.
 const MODIFIER_LETTERS: [char; 6] = ['\u{2B9}', '\u{2BB}', '\u{2BD}', '\u{2C8}', '\u{2CA}', '\u{A78C}'];
-/// Those that do not end a word.
-const APOSTROPHES: [char; 3] = ['\'', '\u{2019}', '\u{2BC}'];
 
 /// The most characters that Arabic or Hebrew attaches before a word.
 const MAX_ARTICLE_LENGTH: usize = 4;
@@ -50,38 +50,50 @@ struct Reading {
 
 /// Returns the stem and sign of each token, stop words included, each followed by a space.
 #[cfg(not(target_family = "wasm"))]
-pub(crate) fn fold_phrase(tokens: &[Token]) -> String {
-    let mut phrase = String::new();
-    for token in tokens {
-        phrase.push_str(&stem_word(&token.text));
-        phrase.extend(token.written_sign.or(token.get_dose_sign()).into_iter().chain([' ']));
+pub(crate) fn fold_phrase(phrase: &str) -> String {
+    let (normalized, mut folded) = (normalize_characters(phrase), String::new());
+    for token in split_normalized_tokens(&normalized) {
+        // The dash of "COVID-19" also joins two words, so the term need not have it.
+        let is_hyphen = is_hyphenated(&normalized, &token.span);
+        folded.push_str(&fold_phrase_word(&token.text));
+        folded.extend(token.get_sign().filter(|_| !is_hyphen).into_iter().chain([' ']));
     }
-    phrase
+    folded
 }
 
-/// Returns the readings at each index of `tokens`. Unless the index `has_whole_terms`, a phrase may have a number as
-/// several words.
-fn list_readings(tokens: &[Token], has_whole_terms: bool) -> Vec<Vec<Reading>> {
+/// A phrase matches in any punctuation, so `10,000` is `10000`.
+fn fold_phrase_word(text: &str) -> String {
+    if text.contains([',', ' ']) && text.starts_with(is_digit) {
+        join_digit_groups(text)
+    } else {
+        stem_word(text).into()
+    }
+}
+
+/// Returns the readings at each index of `tokens`.
+fn list_readings(tokens: &[Token]) -> Vec<Vec<Reading>> {
     let list_token_readings = |(index, token): (usize, &Token)| {
         // No phrase starts at the unit of a number, as in "10 kms".
-        let is_unit = tokens[..index].last().is_some_and(|previous| previous.unit == Some(&token.text));
+        let is_unit =
+            tokens[..index].last().is_some_and(|previous| previous.unit.split('/').next() == Some(&token.text));
         let create_reading = |text: &str, token_count: usize| Reading {
-            stem: stem_word(text).into(),
-            sign: tokens[index + token_count - 1].written_sign.or(token.get_dose_sign()),
+            stem: fold_phrase_word(text),
+            sign: tokens[index + token_count - 1].get_sign(),
             token_count,
             start_offsets: if is_unit { Vec::new() } else { list_start_offsets(text) },
         };
         let mut readings = vec![create_reading(&token.text, 1)];
-        // Any punctuation, or a space, can stand for the apostrophe of a contraction.
-        if let Some(suffix) = tokens.get(index + 1).filter(|next| CONTRACTION_SUFFIXES.contains(&&*next.text)) {
+        // Any punctuation, or a space, can stand for the apostrophe of a contraction. An elided word can also be typed
+        // without its apostrophe.
+        let is_joined = |next: &&Token| next.unelided_text.is_some() || CONTRACTION_SUFFIXES.contains(&&*next.text);
+        if let Some(suffix) = tokens.get(index + 1).filter(is_joined) {
             readings.push(create_reading(&[&*token.text, &suffix.text].concat(), 2));
         }
-        let is_optional = |character| MODIFIER_LETTERS.contains(&character) || OPTIONAL_MARKS.contains(&character);
-        if token.text.contains(is_optional) {
-            readings.push(create_reading(&token.text.replace(is_optional, ""), 1));
+        if token.text.contains(MODIFIER_LETTERS) {
+            readings.push(create_reading(&token.text.replace(MODIFIER_LETTERS, ""), 1));
         }
-        if !has_whole_terms && token.parts.len() > 1 {
-            readings.push(create_reading(&token.parts.join(" "), 1));
+        if token.has_separators() && !token.has_digit() {
+            readings.push(create_reading(&token.list_index_words().join(" "), 1));
         }
         readings
     };
@@ -94,19 +106,6 @@ pub(crate) fn select_pinned_text(term: &str) -> String {
     }
     let [start, end] = [PINNED_END_BYTES, term.len() - PINNED_END_BYTES].map(|offset| term.floor_char_boundary(offset));
     [&term[..start], " ", &term[end..]].concat()
-}
-
-/// Keeps the apostrophe after a digit, which can be a decimal separator.
-fn split_at_apostrophes(term: &str) -> String {
-    let mut split_term = String::new();
-    for character in term.chars() {
-        split_term.push(if APOSTROPHES.contains(&character) && !split_term.ends_with(is_digit) {
-            ' '
-        } else {
-            character
-        });
-    }
-    split_term
 }
 
 /// Returns whether the numbers of `token` are too long for a fraction, as in `988/911`.
@@ -216,48 +215,36 @@ impl<'a> PhraseTable<'a> {
         matches
     }
 
-    /// See [`PhraseRules::replace_synonyms`]. `readings` are those of `tokens`.
-    fn replace_phrases(&self, tokens: &[Token], readings: &[Vec<Reading>]) -> Option<(String, bool)> {
-        let (mut replaced, mut index, mut has_phrase, mut has_other_words) = (String::new(), 0, false, false);
+    /// See [`PhraseRules::replace_synonyms`]. `readings` are those of `tokens`, which are those of `normalized`.
+    fn replace_phrases(&self, normalized: &str, tokens: &[Token], readings: &[Vec<Reading>]) -> Option<(String, bool)> {
+        let (mut replaced, mut copied_end, mut index, mut has_other_words) = (String::new(), 0, 0, false);
         while let Some(token) = tokens.get(index) {
             let get_priority = |other: &PhraseMatch| {
                 (other.token_count, Reverse(other.count_affix_bytes()), other.is_signed, Reverse(other.rule_index))
             };
-            let best_match = self.find_matches(&readings[index..]).into_iter().max_by_key(get_priority);
-            if token.starts_clause && token.spaced_number.is_none() {
-                replaced.push_str(", ");
-            }
-            if let Some(PhraseMatch { rule_index, token_count, is_signed, affixes: [prefix, suffix] }) = best_match {
-                let meaning = &self.rules[rule_index].text;
-                (index, has_phrase) = (index + token_count, true);
-                // The meaning of "HER2" in "HER2-" keeps the sign.
-                let last = &tokens[index - 1];
-                let meaning = last.attach_sign(meaning, last.written_sign.filter(|_| !is_signed));
-                replaced.push_str([prefix, &meaning, suffix].join(" ").trim());
-                has_other_words |= !prefix.is_empty() || !suffix.is_empty();
-            } else if token.spaced_number.is_some() {
-                replaced.push_str(&token.spaced_source);
-                replaced.extend(token.unit.filter(|&unit| unit == "%"));
-                (index, has_other_words) = (index + 1, true);
-            } else {
-                let text = if token.is_designation { token.text.to_ascii_uppercase() } else { token.text.clone() };
-                replaced.extend(
-                    token.adjacent_sign.filter(|_| token.is_numeric()).into_iter().flat_map(|sign| [sign, ' ']),
-                );
-                replaced.extend(token.get_dose_sign());
-                replaced.push_str(&token.attach_sign(&text, token.written_sign));
-                replaced.extend(token.unit.filter(|&unit| unit == "%"));
-                (index, has_other_words) = (index + 1, has_other_words || !is_stop_word(&token.text));
-            }
-            replaced.push(' ');
+            let Some(best) = self.find_matches(&readings[index..]).into_iter().max_by_key(get_priority) else {
+                (index, has_other_words) = (index + 1, has_other_words || !token.is_stop_word);
+                continue;
+            };
+            index += best.token_count;
+            // The meaning of "HER2" in "HER2-" keeps the sign.
+            let get_span = |token: &Token| if best.is_signed { token.signed_span.clone() } else { token.span.clone() };
+            let ([prefix, suffix], meaning) = (best.affixes, &self.rules[best.rule_index].text);
+            replaced.push_str(&normalized[copied_end..get_span(token).start]);
+            copied_end = get_span(&tokens[index - 1]).end;
+            // A script without spaces may have none around the phrase.
+            replaced.extend(replaced.ends_with(char::is_alphanumeric).then_some(' '));
+            replaced.push_str([prefix, meaning, suffix].join(" ").trim());
+            replaced.extend(normalized[copied_end..].starts_with(char::is_alphanumeric).then_some(' '));
+            has_other_words |= best.count_affix_bytes() > 0;
         }
-        has_phrase.then_some((replaced, has_other_words))
+        (copied_end > 0).then(|| (replaced + &normalized[copied_end..], has_other_words))
     }
 }
 
 impl PhraseRules {
     /// Returns the key and the title of each record that is pinned to a phrase in `term`, or in a synonym's meaning.
-    pub(crate) fn find_pins(&self, term: &str, has_whole_terms: bool) -> Vec<(&str, &str)> {
+    pub(crate) fn find_pins(&self, term: &str) -> Vec<(&str, &str)> {
         if self.pins.is_empty() {
             return Vec::new();
         }
@@ -267,33 +254,26 @@ impl PhraseRules {
             let matches = (0..readings.len()).flat_map(|index| pins.find_matches(&readings[index..]));
             matches.for_each(|phrase_match| is_pinned[phrase_match.rule_index] = true);
         };
-        let read_text = |text: &str| list_readings(&split_tokens(text), has_whole_terms);
-        let mut is_meaning_read = vec![false; self.synonyms.len()];
-        // Rules that were set before revision 5 have "RH-VE" as two words, and other signs in "身長+2SD" and " -5 mg".
-        if ["VE", "Ve", "+", " -"].iter().any(|notation| term.contains(notation)) {
-            mark_pins(&list_readings(&split_revision_tokens(term, WHOLE_TERM_REVISION), has_whole_terms));
+        let read_text = |text: &str| list_readings(&split_tokens(text));
+        let normalized = normalize_characters(term);
+        let tokens = split_normalized_tokens(&normalized);
+        let readings = list_readings(&tokens);
+        mark_pins(&readings);
+        let (replaced, _) = synonyms.replace_phrases(&normalized, &tokens, &readings).unwrap_or_default();
+        mark_pins(&read_text(&select_pinned_text(&replaced)));
+        if tokens.iter().any(has_alternatives) {
+            mark_pins(&list_readings(&Vec::from_iter(tokens.iter().flat_map(split_alternatives))));
         }
-        // An apostrophe can also end a word, as in "l'overdose".
-        let split_term = term.contains(APOSTROPHES).then(|| split_at_apostrophes(term));
-        for tokens in [Some(term), split_term.as_deref()].into_iter().flatten().map(split_tokens) {
-            let readings = list_readings(&tokens, has_whole_terms);
-            mark_pins(&readings);
-            let (replaced, _) = synonyms.replace_phrases(&tokens, &readings).unwrap_or_default();
-            mark_pins(&read_text(&select_pinned_text(&replaced)));
-            let is_truncated = replaced.len() > 2 * PINNED_END_BYTES;
-            if tokens.iter().any(has_alternatives) {
-                mark_pins(&list_readings(&Vec::from_iter(tokens.iter().flat_map(split_alternatives)), has_whole_terms));
-            }
-            // A sentence without spaces is one token, in which only one phrase is replaced. The meanings that
-            // `replaced` thus lacks, or has lost by its length, are read once each.
-            let indexes =
-                (0..tokens.len()).filter(|&index| is_truncated || tokens[index].text.contains(starts_syllable));
-            for inner in indexes.flat_map(|index| synonyms.find_matches(&readings[index..])) {
-                if (is_truncated || inner.count_affix_bytes() > 0)
-                    && !std::mem::replace(&mut is_meaning_read[inner.rule_index], true)
-                {
-                    mark_pins(&read_text(&self.synonyms[inner.rule_index].text));
-                }
+        // A sentence without spaces is one token, in which only one phrase is replaced. The meanings that `replaced`
+        // thus lacks, or has lost by its length, are read once each.
+        let (is_truncated, mut is_meaning_read) =
+            (replaced.len() > 2 * PINNED_END_BYTES, vec![false; self.synonyms.len()]);
+        let indexes = (0..tokens.len()).filter(|&index| is_truncated || tokens[index].text.contains(starts_syllable));
+        for inner in indexes.flat_map(|index| synonyms.find_matches(&readings[index..])) {
+            if (is_truncated || inner.count_affix_bytes() > 0)
+                && !std::mem::replace(&mut is_meaning_read[inner.rule_index], true)
+            {
+                mark_pins(&read_text(&self.synonyms[inner.rule_index].text));
             }
         }
         let matched_pins = self.pins.iter().zip(is_pinned).filter(|&(_, is_pinned)| is_pinned);
@@ -302,7 +282,9 @@ impl PhraseRules {
 
     /// Returns the term with each phrase replaced by its meaning, and whether other content words remain. Returns
     /// `None` if it has no phrase.
-    pub(crate) fn replace_synonyms(&self, tokens: &[Token], has_whole_terms: bool) -> Option<(String, bool)> {
-        PhraseTable::new(&self.synonyms).replace_phrases(tokens, &list_readings(tokens, has_whole_terms))
+    pub(crate) fn replace_synonyms(&self, term: &str) -> Option<(String, bool)> {
+        let normalized = normalize_characters(term);
+        let tokens = split_normalized_tokens(&normalized);
+        PhraseTable::new(&self.synonyms).replace_phrases(&normalized, &tokens, &list_readings(&tokens))
     }
 }

@@ -4,19 +4,26 @@ use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
 use crate::list::{Entry, ListKey};
-use crate::matching::MAX_COMPARED_TOKEN_COUNT;
-use crate::number::{continues_number, split_quantity};
+use crate::notation::{continues_number, is_digit};
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::score::compute_word_weight;
-use crate::text::{STOP_WORDS, get_prefix, select_content_words, split_words, stem_word, visit_words};
-use crate::token::{Token, select_content_tokens, split_tokens};
-use crate::vocabulary::{SIGN_NOTATION_REVISION, TitleFrequency, Vocabulary, Word, WordStatistics};
+use crate::text::{
+    MAX_WORD_BYTES, STOP_WORDS, get_prefix, is_stop_word, select_content_words, split_words, stem_word, visit_words,
+};
+use crate::token::{Token, parse_sign_word, select_content_tokens, split_tokens};
+use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
 /// Later bytes of a term are ignored. It exceeds the longest title.
 const MAX_TERM_BYTES: usize = 1024;
 
 /// Later content words only select the title list. It bounds the work that depends on the term.
 pub(crate) const MAX_WORD_COUNT: usize = 12;
+
+/// Later tokens of a term change no title's position. It bounds the work for each record.
+pub(crate) const MAX_COMPARED_TOKEN_COUNT: usize = 4 * MAX_WORD_COUNT;
+
+/// Later index words of one token select no list. It bounds the work that depends on the term.
+const MAX_PART_COUNT: usize = 3;
 
 /// Later completions of a word, in alphabetical order, are reached only through its prefix list.
 const MAX_COMPLETION_COUNT: usize = 256;
@@ -28,10 +35,21 @@ const MAX_READING_COUNT: usize = 6;
 pub(crate) const KNOWN_WORD_FACTOR: f32 = 0.6;
 
 /// A word of at most this length has so many completions that no single one is likely.
-const MAX_SHORT_WORD_BYTES: usize = 3;
+pub(crate) const MAX_SHORT_WORD_BYTES: usize = 3;
 
 /// Reduces the likelihood of such a completion, so that the lists of the term's other words precede it.
 const SHORT_WORD_COMPLETION_FACTOR: f32 = 0.5;
+
+/// A term of this many content words is a sentence, most of whose words are not its subject.
+const MIN_SENTENCE_WORD_COUNT: usize = 5;
+
+/// In a sentence, reduces the likelihoods of a word that no title is known to have.
+const UNTITLED_WORD_FACTOR: f32 = 0.6;
+
+/// In a sentence, the likelihoods of a frequent word grow by this for each doubling of the share of its records that
+/// have it in the title. They are unchanged if its `shard_bits` and `rarity` add up to [`NEUTRAL_SUBJECT_BITS`].
+const SUBJECT_BIT_FACTOR: f32 = 0.1;
+const NEUTRAL_SUBJECT_BITS: f32 = 14.0;
 
 /// Exceeds the priority of every other list.
 const UNKNOWN_WORD_PRIORITY: f32 = 100.0;
@@ -70,13 +88,49 @@ const STOP_WORD_QUALITY: f32 = 0.7;
 pub(crate) struct QueryWord {
     pub token: Token,
     pub stem: String,
+    /// The result of [`Token::parse_ordinal`].
+    pub ordinal: Option<u32>,
     /// The beginning that all inflections of the word's likeliest reading share.
     root: String,
+    /// If it names a sign, each typed word that it may name the sign of, with that sign.
+    pub signed_words: Vec<(String, char)>,
     pub weight: f32,
+    /// Whether it has the letters of a stop word, but is none: "A-", "IM".
+    pub is_acronym: bool,
     /// Whether the vocabulary has the stem, which makes a misspelling or an unfinished word unlikely.
     pub is_known: bool,
     /// Whether it is unknown, and the vocabulary has a correction for it.
     may_be_misspelt: bool,
+}
+
+/// The lists of one index word, each with the quality of its term as a match and the likelihood that it helps.
+struct WordLists {
+    choices: Vec<(ListKey, f32, f32)>,
+    /// The statistics and the stem of the word's likeliest reading.
+    likeliest: Option<(WordStatistics, String)>,
+    is_known: bool,
+    may_be_misspelt: bool,
+}
+
+impl WordLists {
+    /// Returns the factor on the word's likelihoods in a sentence, from how often titles have it.
+    fn estimate_subject_factor(&self, vocabulary: &Vocabulary) -> f32 {
+        match self.likeliest.as_ref().filter(|_| self.is_known).map(|&(statistics, _)| statistics) {
+            None | Some(WordStatistics { title_frequency: TitleFrequency::Never, .. }) => UNTITLED_WORD_FACTOR,
+            Some(WordStatistics { title_frequency: TitleFrequency::Frequent, rarity, shard_bits })
+                if vocabulary.has_pair_pages() =>
+            {
+                (1.0 + SUBJECT_BIT_FACTOR * (f32::from(shard_bits + rarity) - NEUTRAL_SUBJECT_BITS))
+                    .max(SUBJECT_BIT_FACTOR)
+            }
+            Some(_) => 1.0,
+        }
+    }
+
+    /// Grows with the number of titles that have the word.
+    fn get_title_evidence(&self) -> u8 {
+        self.likeliest.as_ref().map_or(0, |(statistics, _)| statistics.title_frequency as u8 + statistics.shard_bits)
+    }
 }
 
 /// A list that may hold matches.
@@ -88,17 +142,21 @@ pub(crate) struct ListChoice {
     pub quality: f32,
     /// The expected use of fetching the list.
     priority: f32,
+    /// The result of [`WordLists::get_title_evidence`] for a list of one word.
+    title_evidence: u8,
 }
 
 /// A folded search term. It has no `Debug`, so that it cannot reach a log.
 pub(crate) struct Query {
     /// Stop words included.
     pub all_tokens: Vec<Token>,
+    /// The number of the term's index words, stop words included.
+    index_word_count: usize,
     /// The result of [`normalize_spelling`].
     pub spelling: String,
     pub words: Vec<QueryWord>,
-    /// The content words after the first [`MAX_WORD_COUNT`].
-    pub later_tokens: Vec<Token>,
+    /// Whether the term has content words after the first [`MAX_WORD_COUNT`].
+    pub has_later_words: bool,
     /// The list or pair page that has a title equal to the term.
     pub title_list_key: ListKey,
     choices: Vec<ListChoice>,
@@ -114,40 +172,38 @@ pub(crate) fn take_rarest_term(terms: &mut Vec<FrequentTerm>) -> Option<String> 
     Some(stem)
 }
 
+pub(crate) fn truncate_term(term: &str) -> &str {
+    &term[..term.floor_char_boundary(MAX_TERM_BYTES)]
+}
+
 impl Query {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
-        let term = &term[..term.floor_char_boundary(MAX_TERM_BYTES)];
-        let all_tokens = split_tokens(term);
+        let term = truncate_term(term);
+        let (all_tokens, index_words) = (split_tokens(term), split_words(term));
+        let content_tokens = select_content_tokens(&all_tokens);
         let mut query = Self {
             all_tokens: Vec::new(),
+            index_word_count: index_words.len(),
             spelling: normalize_spelling(term),
             words: Vec::new(),
-            later_tokens: Vec::new(),
-            title_list_key: create_title_list_key(split_words(term).into_iter(), vocabulary),
+            has_later_words: content_tokens.len() > MAX_WORD_COUNT,
+            title_list_key: create_title_list_key(&index_words, vocabulary),
             choices: Vec::new(),
         };
         let mut frequent_terms = Vec::new();
-        let content_tokens = select_content_tokens(&all_tokens);
-        query.later_tokens.extend(content_tokens.iter().skip(MAX_WORD_COUNT).map(|&token| token.clone()));
         for token in content_tokens.iter().take(MAX_WORD_COUNT) {
-            if token.parts.is_empty() {
-                frequent_terms.extend(query.add_word(token, content_tokens.len() > 1, vocabulary));
-            } else {
-                frequent_terms.extend(query.add_number(token, vocabulary));
-            }
+            frequent_terms.extend(query.add_word(token, content_tokens.len(), vocabulary));
         }
         if !vocabulary.words.is_empty() {
             query.promote_unknown_words(vocabulary);
         }
         query.add_respelled_title(&all_tokens, vocabulary);
         query.add_joined_words(vocabulary);
-        // An earlier index has "A-VE" only under "ve".
-        if vocabulary.extension.revision < SIGN_NOTATION_REVISION && query.spelling.contains("a-ve") {
-            query.add_choice_for_all_words(ListKey::for_term("ve"), 1.0);
-        }
+        query.add_named_signs(&all_tokens);
+        let has_title_terms = all_tokens.iter().flat_map(Token::list_index_words).eq(&index_words);
         query.all_tokens = all_tokens;
         if vocabulary.has_pair_pages() {
-            query.add_pair_pages(&frequent_terms, vocabulary);
+            query.add_pair_pages(&frequent_terms, has_title_terms, vocabulary);
         } else if vocabulary.parameters.paired_term_count > 1 {
             query.add_pair_list(frequent_terms);
         }
@@ -164,8 +220,8 @@ impl Query {
         }
     }
 
-    /// Adds the pair pages of the frequent `terms`.
-    fn add_pair_pages(&mut self, terms: &[(WordStatistics, String)], vocabulary: &Vocabulary) {
+    /// Adds the pair pages of the frequent `terms`. Unless it `has_title_terms`, a title equal to the term is in other pages.
+    fn add_pair_pages(&mut self, terms: &[(WordStatistics, String)], has_title_terms: bool, vocabulary: &Vocabulary) {
         let terms = Vec::from_iter(terms.iter().filter_map(|(statistics, stem)| PagedTerm::new(stem, *statistics)));
         let mut keys = choose_page_ids(&terms).map(ListKey::for_pair_page);
         let Some(key) = keys.next() else {
@@ -176,13 +232,17 @@ impl Query {
             return;
         };
         // Few titles have all words of a longer term, and a rare or misspelt word needs the lookups for its own lists.
-        let is_known = |word: &QueryWord| word.is_known || word.token.is_designation;
+        let is_known = |word: &QueryWord| word.is_known || word.is_acronym;
         let is_unfinished =
             |QueryWord { token, root, .. }: &QueryWord| token.text.len() > 3 && root.starts_with(&token.text);
         let is_short = terms.len() <= MAX_SHORT_TITLE_TERM_COUNT
             && terms.len() == self.count_indexed_words()
             && self.words.iter().all(|word| is_known(word) || is_unfinished(word));
-        if !is_short || !self.words.iter().all(is_known) || !vocabulary.extension.pages_have_short_titles {
+        if !is_short
+            || !has_title_terms
+            || !self.words.iter().all(is_known)
+            || !vocabulary.extension.pages_have_short_titles
+        {
             return self.add_choice_for_all_words(key, if is_short { 1.1 } else { 0.5 });
         }
         self.title_list_key = key;
@@ -200,21 +260,18 @@ impl Query {
     }
 
     fn count_indexed_words(&self) -> usize {
-        self.words
-            .iter()
-            .filter(|word| !word.token.is_designation)
-            .map(|word| word.token.list_index_words().len())
-            .sum()
+        self.words.iter().filter(|word| !word.is_acronym).map(|word| word.token.list_index_words().len()).sum()
     }
 
     fn add_choice_for_all_words(&mut self, key: ListKey, likelihood: f32) {
         let priority = compute_priority(likelihood, self.words.iter().map(|word| word.weight).fold(0.0, f32::max));
-        self.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
+        self.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority, title_evidence: 0 });
     }
 
-    /// Returns the relative time of rating one byte of a title. A content word costs 1.
+    /// Returns the relative time of rating one byte of a title. A content word costs 1, and more if it is very long.
     pub fn estimate_rating_cost(&self) -> usize {
-        self.words.len() + (self.all_tokens.len().min(MAX_COMPARED_TOKEN_COUNT) - self.words.len()) / 4
+        let word_cost: usize = self.words.iter().map(|word| 1 + word.token.text.len() / MAX_WORD_BYTES).sum();
+        word_cost + (self.all_tokens.len().min(MAX_COMPARED_TOKEN_COUNT) - self.words.len()) / 4
     }
 
     /// Estimates cheaply how many words of the term `entry` has. An inflection counts a little less, and a title
@@ -238,13 +295,11 @@ impl Query {
         });
         visit_words(entry.keywords, &mut compare_word);
         for (word, quality) in self.words.iter().zip(&mut qualities) {
-            if !word.token.parts.is_empty() && entry.title.contains(&word.token.text) {
+            if word.token.has_digit() && entry.title.contains(&word.token.text) && word.token.has_separators() {
                 *quality = 1.0;
             }
         }
-        let bonus = match title_word_count
-            == self.all_tokens.iter().map(|token| token.list_index_words().len()).sum::<usize>()
-        {
+        let bonus = match title_word_count == self.index_word_count {
             true if normalize_spelling(entry.title) == self.spelling => 1.0,
             true => 0.09,
             false => 0.0,
@@ -256,134 +311,61 @@ impl Query {
     fn add_respelled_title(&mut self, tokens: &[Token], vocabulary: &Vocabulary) {
         let likelihoods = self.words.iter().filter_map(|word| Some(find_respelling(&word.token, vocabulary)?.1));
         if let Some(likelihood) = likelihoods.reduce(f32::max) {
-            let respell_token = |token: &Token| {
-                token.respell_number().map_or_else(|| token.list_index_words().to_vec(), |word| vec![word])
+            let respell_token = |token: &Token| match token.respell_ordinal() {
+                Some(word) => vec![word],
+                None => token.list_index_words().into_iter().map(String::from).collect(),
             };
-            let words = tokens.iter().flat_map(respell_token);
-            self.add_choice_for_all_words(create_title_list_key(words, vocabulary), likelihood);
+            let words = Vec::from_iter(tokens.iter().flat_map(respell_token));
+            self.add_choice_for_all_words(create_title_list_key(&words, vocabulary), likelihood);
         }
     }
 
-    /// Adds a word with the lists of its readings. Returns its likeliest reading if that is a frequent term.
-    fn add_word(
-        &mut self,
-        token: &Token,
-        has_other_words: bool,
-        vocabulary: &Vocabulary,
-    ) -> Option<(WordStatistics, String)> {
-        let (text, stem) = (&*token.text, &*stem_word(&token.text));
-        let statistics = vocabulary.find_statistics(text, stem);
-        let is_known = statistics.is_some();
-        let likelihoods = match (is_known, vocabulary.extension.is_large) {
-            (true, _) => &KNOWN_WORD_LIKELIHOODS,
-            (false, false) => &UNKNOWN_WORD_LIKELIHOODS,
-            (false, true) => &LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS,
+    /// Adds a word with its lists. Returns the frequent terms among the likeliest readings of its index words.
+    fn add_word(&mut self, token: &Token, word_count: usize, vocabulary: &Vocabulary) -> Vec<(WordStatistics, String)> {
+        let (index, stem) = (self.words.len(), stem_word(&token.text).into_owned());
+        let (whole_term, is_acronym) = (token.get_whole_term(), !token.is_stop_word && is_stop_word(&token.text));
+        let index_words = token.list_index_words();
+        let choose_lists = |text: &&str| choose_word_lists(text, token, word_count > 1, vocabulary);
+        let parts = Vec::from_iter(index_words.iter().take(MAX_PART_COUNT).map(choose_lists));
+        let get_weight = |part: &WordLists| compute_word_weight(part.likeliest.as_ref().map(|term| term.0), vocabulary);
+        let weight = parts.iter().map(get_weight).fold(0.0, f32::max);
+        let title_evidence = parts.iter().map(WordLists::get_title_evidence).max().unwrap_or(0);
+        let mut add_choice = |key, quality, priority| {
+            self.choices.push(ListChoice { key, word_indexes: index..index + 1, quality, priority, title_evidence });
         };
-        let completions = vocabulary.find_completions(text).iter().filter(|word| word.is_title_word());
-        let mut readings: Vec<_> = completions.take(MAX_COMPLETION_COUNT).map(|word| (word, PREFIX_QUALITY)).collect();
-        let prefix_likelihood = if readings.is_empty() { likelihoods.prefix } else { likelihoods.completed_prefix };
-        let mut may_be_misspelt = false;
-        // Each element is a list, the quality of its term as a match, and the likelihood that it helps.
-        let mut choices = vec![(ListKey::for_term(stem), 1.0, likelihoods.literal)];
-        if statistics.is_none_or(|statistics| statistics.title_frequency == TitleFrequency::Never) {
-            let corrections = list_corrections(text, vocabulary);
-            may_be_misspelt = !is_known && !corrections.is_empty();
-            readings.extend(corrections);
-            // A missing space is one edit, so it is likelier than a correction of several.
-            let has_close_reading = readings.iter().any(|&(_, quality)| quality > get_correction_quality(2));
-            let likelihood = if has_close_reading { likelihoods.split } else { likelihoods.closest_split };
-            let parts = find_split(text, vocabulary).into_iter().flatten();
-            choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihood)));
+        if let Some(term) = &whole_term {
+            let likelihood = if is_acronym && !token.is_literal() { 0.6 } else { 1.0 };
+            add_choice(ListKey::for_term(term), 0.0, compute_priority(likelihood, weight));
         }
-
-        let mut likeliest = statistics.map(|statistics| (statistics, stem.to_owned()));
-        if let Some((spelling, likelihood)) = find_respelling(token, vocabulary) {
-            if let Some(word) = vocabulary.find_word(&spelling).filter(|_| !is_known) {
-                choices[0].2 *= 0.5;
-                likeliest = Some((word.statistics, spelling.clone()));
-            }
-            choices.push((ListKey::for_term(&spelling), 1.0, 0.7 * likelihood));
+        if let Some(text) = &token.unelided_text {
+            add_choice(ListKey::for_term(&stem_word(text)), 1.0, compute_priority(0.6, weight));
         }
-        let mut likelihood = likelihoods.reading;
-        if has_other_words && text.len() <= MAX_SHORT_WORD_BYTES {
-            likelihood *= SHORT_WORD_COMPLETION_FACTOR;
-        }
-        let take_reading = |_| take_best(&mut readings, |&(word, quality)| estimate_likelihood(word, quality));
-        for (word, quality) in (0..MAX_READING_COUNT).map_while(take_reading) {
-            let stem = stem_word(&word.text);
-            let key = ListKey::for_term(&stem);
-            if choices.iter().all(|(other, ..)| *other != key) {
-                choices.push((key, if is_known { quality * KNOWN_WORD_FACTOR } else { quality }, likelihood));
-                likelihood *= 0.8;
-                likeliest.get_or_insert((word.statistics, stem.into_owned()));
+        for part in &parts {
+            let subject_factor =
+                if word_count < MIN_SENTENCE_WORD_COUNT { 1.0 } else { part.estimate_subject_factor(vocabulary) };
+            let factor = subject_factor * if whole_term.is_some() { 0.3 } else { 1.0 };
+            for (key, quality, likelihood) in &part.choices {
+                // A close correction or a completion can be the subject itself.
+                let is_close_reading = !part.is_known && (get_correction_quality(1)..1.0).contains(quality);
+                let factor = if is_close_reading { 1.0 } else { factor };
+                let quality = if token.has_separators() { 0.0 } else { *quality };
+                add_choice(key.clone(), quality, compute_priority(factor * likelihood, get_weight(part)));
             }
         }
-        let initial_key = ListKey::for_initial(text);
-        let prefix_key = ListKey::for_prefix(text, &vocabulary.parameters).unwrap_or_else(|| initial_key.clone());
-        // The initial lists of a large table are far from complete.
-        let factor = if prefix_key == initial_key && vocabulary.has_pair_pages() { 0.4 } else { 1.0 };
-        choices.extend([(prefix_key, 0.0, factor * prefix_likelihood), (initial_key, 0.0, 0.01)]);
-
-        let weight = compute_word_weight(likeliest.as_ref().map(|(statistics, _)| *statistics), vocabulary);
-        if token.is_designation {
-            choices.clear();
-        }
-        if let Some(term) = token.get_whole_term().filter(|_| vocabulary.has_whole_terms()) {
-            choices.push((
-                ListKey::for_term(&term),
-                0.0,
-                if token.get_sign().is_some() || !text.is_ascii() { 1.0 } else { 0.6 },
-            ));
-        }
-        choices.extend(list_inner_word_choices(text, is_known, vocabulary));
-        let index = self.words.len();
-        self.choices.extend(choices.into_iter().map(|(key, quality, likelihood)| ListChoice {
-            key,
-            word_indexes: index..index + 1,
-            quality,
-            priority: compute_priority(likelihood, weight),
-        }));
-        let root = likeliest.as_ref().map_or(stem, |(_, stem)| stem);
-        let root = root.strip_suffix(['i', 'e']).unwrap_or(root).to_owned();
+        let root = parts[0].likeliest.as_ref().map_or_else(|| stem_word(index_words[0]), |(_, stem)| stem.into());
         self.words.push(QueryWord {
             token: token.clone(),
-            stem: stem.to_owned(),
-            root,
+            stem,
+            ordinal: token.parse_ordinal(),
+            signed_words: Vec::new(),
+            root: root.strip_suffix(['i', 'e']).unwrap_or(&root).to_owned(),
             weight,
-            is_known,
-            may_be_misspelt,
+            is_acronym,
+            is_known: parts.iter().all(|part| part.is_known),
+            may_be_misspelt: parts.iter().any(|part| part.may_be_misspelt),
         });
-        likeliest
-            .filter(|(statistics, _)| statistics.title_frequency == TitleFrequency::Frequent && !token.is_designation)
-    }
-
-    /// Adds a number of several index words with their lists. Returns those that are frequent terms.
-    fn add_number(&mut self, token: &Token, vocabulary: &Vocabulary) -> Vec<(WordStatistics, String)> {
-        let find_statistics = |part: &String| Some((vocabulary.find_word(part)?.statistics, part.clone()));
-        let get_weight =
-            |part| compute_word_weight(find_statistics(part).map(|(statistics, _)| statistics), vocabulary);
-        let (index, weight) = (self.words.len(), token.parts.iter().map(get_weight).fold(0.0, f32::max));
-        let whole_term = token.get_whole_term().filter(|_| vocabulary.has_whole_terms());
-        let part_likelihood = if whole_term.is_some() { 0.3 } else { 0.9 };
-        let parts = token.parts.iter().map(|part| (part, compute_priority(part_likelihood, get_weight(part))));
-        for (term, priority) in whole_term.iter().map(|term| (term, compute_priority(1.0, weight))).chain(parts) {
-            let key = ListKey::for_term(term);
-            self.choices.push(ListChoice { key, word_indexes: index..index + 1, quality: 0.0, priority });
-        }
-        let known_parts = Vec::from_iter(token.parts.iter().filter_map(find_statistics));
-        let (root, is_known) = (token.parts[0].clone(), known_parts.len() == token.parts.len());
-        self.words.push(QueryWord {
-            token: token.clone(),
-            stem: token.text.clone(),
-            root,
-            weight,
-            is_known,
-            may_be_misspelt: false,
-        });
-        known_parts
-            .into_iter()
-            .filter(|(statistics, _)| statistics.title_frequency == TitleFrequency::Frequent)
-            .collect()
+        let terms = parts.into_iter().filter_map(|part| part.likeliest).filter(|_| !is_acronym);
+        terms.filter(|(statistics, _)| statistics.title_frequency == TitleFrequency::Frequent).collect()
     }
 
     /// Puts the own lists of the words that the vocabulary lacks before all others. Such a word may be in a record that
@@ -391,7 +373,7 @@ impl Query {
     ///
     /// Words that begin a word of the vocabulary are mostly unfinished. One list finds a record with all of them.
     fn promote_unknown_words(&mut self, vocabulary: &Vocabulary) {
-        let mut words = Vec::from_iter(self.words.iter().filter(|word| !word.is_known && !word.token.is_designation));
+        let mut words = Vec::from_iter(self.words.iter().filter(|word| !word.is_known && !word.is_acronym));
         let is_finished = |word: &QueryWord| vocabulary.find_completions(&word.token.text).is_empty();
         // At least half of the lookups are left for corrections and other words.
         for index in 0..self.count_chosen_lists(vocabulary) / 2 {
@@ -407,15 +389,31 @@ impl Query {
     /// Adds the lists of adjacent words written as one: "gall stones".
     fn add_joined_words(&mut self, vocabulary: &Vocabulary) {
         let pairs = self.words.windows(2).enumerate();
-        for (index, pair) in pairs.filter(|(_, pair)| {
-            pair[1].token.is_digit_group || !continues_number(&pair[0].token.text, &pair[1].token.text)
-        }) {
+        for (index, pair) in pairs.filter(|(_, pair)| !continues_number(&pair[0].token.text, &pair[1].token.text)) {
             let joined = [&*pair[0].token.text, &pair[1].token.text].concat();
             let stem = stem_word(&joined);
             let likelihood = if vocabulary.find_statistics(&joined, &stem).is_some() { 1.0 } else { 0.14 };
             let priority = compute_priority(likelihood, pair[0].weight + pair[1].weight);
             let key = ListKey::for_term(&stem);
-            self.choices.push(ListChoice { key, word_indexes: index..index + 2, quality: 1.0, priority });
+            self.choices.push(ListChoice {
+                key,
+                word_indexes: index..index + 2,
+                quality: 1.0,
+                priority,
+                title_evidence: 0,
+            });
+        }
+    }
+
+    /// Links each word that names a sign to the words before it, and adds the list of "A-" for "a negative".
+    fn add_named_signs(&mut self, tokens: &[Token]) {
+        for token in tokens.iter().take(MAX_COMPARED_TOKEN_COUNT) {
+            let Some(sign) = token.named_sign else { continue };
+            let words = self.words.iter_mut().filter(|word| parse_sign_word(&word.token.text) == Some(sign));
+            words.for_each(|word| word.signed_words.push((token.text.clone(), sign)));
+            if token.is_stop_word && token.text.len() == 1 {
+                self.add_choice_for_all_words(ListKey::for_term(&format!("{}{sign}", token.text)), 0.9);
+            }
         }
     }
 
@@ -424,7 +422,9 @@ impl Query {
     pub fn count_chosen_lists(&self, vocabulary: &Vocabulary) -> usize {
         let needs_title_list = match &self.words[..] {
             _ if vocabulary.extension.is_large || vocabulary.words.is_empty() => true,
-            [word] => word.is_known || word.token.is_designation || !word.token.parts.is_empty(),
+            // The title list has the titles of two words that are typed as one.
+            [word] if vocabulary.has_pair_pages() && find_split(&word.token.text, vocabulary).is_some() => true,
+            [word] => word.is_known || word.is_acronym || word.token.has_separators(),
             [first, second] => !first.may_be_misspelt && !second.may_be_misspelt,
             _ => true,
         };
@@ -432,12 +432,12 @@ impl Query {
     }
 
     /// Returns the keys of up to `count` different lists, the most useful first. Rarities are coarse, so priorities are
-    /// often equal; the longer term is then taken to be the more specific.
+    /// often equal; the word that more titles have is then likelier to be the subject.
     pub fn choose_lists(&self, count: usize) -> Vec<ListKey> {
         let mut remaining: Vec<&ListChoice> = self.choices.iter().collect();
         let mut keys = Vec::new();
         while keys.len() < count
-            && let Some(choice) = take_best(&mut remaining, |choice| (choice.priority, choice.key.0.len()))
+            && let Some(choice) = take_best(&mut remaining, |choice| (choice.priority, choice.title_evidence))
         {
             if !keys.contains(&choice.key) {
                 keys.push(choice.key.clone());
@@ -461,20 +461,19 @@ impl Query {
                 || (is_complete(ListKey::for_initial(text))
                     && completions.all(|word| is_complete(ListKey::for_term(&stem_word(&word.text)))))
         };
-        let has_inner_words = |text: &str| {
-            vocabulary.extension.revision > 0
-                && ListKey::for_inner_word(text, &vocabulary.parameters).is_some_and(is_complete)
-        };
+        let has_inner_words =
+            |text: &str| ListKey::for_inner_word(text, &vocabulary.parameters).is_some_and(is_complete);
         let has_stem = |word: &str, stem: &str| stem.starts_with(&word[..1]) && stem_word(word) == stem;
-        let is_covered = |QueryWord { token, stem, .. }: &QueryWord| {
+        let is_covered = |QueryWord { token, stem, ordinal, .. }: &QueryWord| {
             let text = &*token.text;
             is_complete(ListKey::for_term(stem))
                 && has_completions(text)
                 && (!can_be_inner_word(text) || has_inner_words(text))
                 && strip_article(text).is_none_or(has_inner_words)
                 // Other notations of a number, and stop words, are in other lists or in none.
-                && token.number.is_none()
-                && token.parts.is_empty()
+                && ordinal.is_none()
+                && !token.is_number()
+                && !token.has_separators()
                 && !STOP_WORDS.iter().any(|stop_word| stop_word.starts_with(text) || has_stem(stop_word, stem))
         };
         self.words.is_empty() || self.words.iter().any(is_covered)
@@ -486,15 +485,76 @@ pub(crate) fn normalize_spelling(text: &str) -> String {
     text.chars().filter(|character| !character.is_whitespace()).flat_map(char::to_lowercase).collect()
 }
 
-fn create_title_list_key(words: impl Iterator<Item = String>, vocabulary: &Vocabulary) -> ListKey {
-    let words = Vec::from_iter(words);
-    let stems: Vec<_> = select_content_words(&words).into_iter().map(stem_word).collect();
+/// Chooses the lists of `text`, an index word of `token`.
+fn choose_word_lists(text: &str, token: &Token, has_other_words: bool, vocabulary: &Vocabulary) -> WordLists {
+    let stem = &*stem_word(text);
+    let statistics = vocabulary.find_statistics(text, stem);
+    let is_known = statistics.is_some();
+    let likelihoods = match (is_known, vocabulary.extension.is_large) {
+        (true, _) => &KNOWN_WORD_LIKELIHOODS,
+        (false, false) => &UNKNOWN_WORD_LIKELIHOODS,
+        (false, true) => &LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS,
+    };
+    let mut choices = vec![(ListKey::for_term(stem), 1.0, likelihoods.literal)];
+    let mut likeliest = statistics.map(|statistics| (statistics, stem.to_owned()));
+    if (token.is_literal() && (token.has_separators() || !token.has_digit()))
+        || (!token.is_stop_word && is_stop_word(text))
+    {
+        return WordLists { choices, likeliest, is_known, may_be_misspelt: false };
+    }
+    let is_completion = |word: &&Word| word.is_title_word() && !continues_number(text, &word.text[text.len()..]);
+    let completions = vocabulary.find_completions(text).iter().filter(is_completion).take(MAX_COMPLETION_COUNT);
+    let mut readings = Vec::from_iter(completions.map(|word| (word, PREFIX_QUALITY)));
+    let prefix_likelihood = if readings.is_empty() { likelihoods.prefix } else { likelihoods.completed_prefix };
+    let mut may_be_misspelt = false;
+    if statistics.is_none_or(|statistics| statistics.title_frequency == TitleFrequency::Never) {
+        let corrections = list_corrections(text, vocabulary);
+        may_be_misspelt = !is_known && !corrections.is_empty();
+        readings.extend(corrections);
+        // A missing space is one edit, so it is likelier than a correction of several.
+        let has_close_reading = readings.iter().any(|&(_, quality)| quality > get_correction_quality(2));
+        let likelihood = if has_close_reading { likelihoods.split } else { likelihoods.closest_split };
+        let parts = find_split(text, vocabulary).into_iter().flatten();
+        choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihood)));
+    }
+    if let Some((spelling, likelihood)) = find_respelling(token, vocabulary) {
+        if let Some(word) = vocabulary.find_word(&spelling).filter(|_| !is_known) {
+            choices[0].2 *= 0.5;
+            likeliest = Some((word.statistics, spelling.clone()));
+        }
+        choices.push((ListKey::for_term(&spelling), 1.0, 0.7 * likelihood));
+    }
+    let mut likelihood = likelihoods.reading;
+    if has_other_words && text.len() <= MAX_SHORT_WORD_BYTES {
+        likelihood *= SHORT_WORD_COMPLETION_FACTOR;
+    }
+    let take_reading = |_| take_best(&mut readings, |&(word, quality)| estimate_likelihood(word, quality));
+    for (word, quality) in (0..MAX_READING_COUNT).map_while(take_reading) {
+        let stem = stem_word(&word.text);
+        let key = ListKey::for_term(&stem);
+        if choices.iter().all(|(other, ..)| *other != key) {
+            choices.push((key, if is_known { quality * KNOWN_WORD_FACTOR } else { quality }, likelihood));
+            likelihood *= 0.8;
+            likeliest.get_or_insert((word.statistics, stem.into_owned()));
+        }
+    }
+    let initial_key = ListKey::for_initial(text);
+    let prefix_key = ListKey::for_prefix(text, &vocabulary.parameters).unwrap_or_else(|| initial_key.clone());
+    // The initial lists of a large table are far from complete.
+    let factor = if prefix_key == initial_key && vocabulary.has_pair_pages() { 0.4 } else { 1.0 };
+    choices.extend([(prefix_key, 0.0, factor * prefix_likelihood), (initial_key, 0.0, 0.01)]);
+    choices.extend(list_inner_word_choices(text, is_known, vocabulary));
+    WordLists { choices, likeliest, is_known, may_be_misspelt }
+}
+
+fn create_title_list_key(words: &[String], vocabulary: &Vocabulary) -> ListKey {
+    let stems: Vec<_> = select_content_words(words).into_iter().map(stem_word).collect();
     ListKey::for_title(&Vec::from_iter(stems.iter().map(AsRef::as_ref)), &vocabulary.parameters)
 }
 
 /// Returns the other notation of a number, and the likelihood that titles use it.
 fn find_respelling(token: &Token, vocabulary: &Vocabulary) -> Option<(String, f32)> {
-    let spelling = token.respell_number()?;
+    let spelling = token.respell_ordinal()?;
     let is_common = |text: &str| vocabulary.find_word(text).is_some_and(Word::is_title_word);
     let likelihood = match (is_common(&token.text), is_common(&spelling)) {
         (false, true) => 1.2,
@@ -513,7 +573,7 @@ fn list_inner_word_choices(text: &str, is_known: bool, vocabulary: &Vocabulary) 
     };
     let mut choices = Vec::new();
     if can_be_inner_word(text) {
-        let is_unlikely = text.is_ascii() && (is_known || split_quantity(text).is_some());
+        let is_unlikely = text.is_ascii() && (is_known || text.starts_with(is_digit));
         choices.push((create_key(text), 0.0, if is_unlikely { 0.4 } else { 0.9 }));
     }
     if let Some(word) = strip_article(text) {

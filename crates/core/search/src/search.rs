@@ -1,20 +1,17 @@
 //! The reader's side of a search.
 
-use std::fmt;
-
+use crate::editor_scopes::EditorScopes;
 use crate::entry_codec::{decode_entries, list_coded_words};
+use crate::error::IndexError;
+use crate::exactness::is_exact_match;
 use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
+use crate::parameters::{INDEX_REVISION, LOOKUP_COUNT};
 use crate::phrases::select_pinned_text;
-use crate::query::{Query, take_best};
+use crate::query::{Query, take_best, truncate_term};
 use crate::ranking::{Candidate, Rating, rate_candidate};
+use crate::results::SearchResults;
 use crate::selection::select_hits;
-use crate::{EditorScopes, IndexError, Vocabulary};
-
-/// The most lookups of a search, all in one round. See [`Vocabulary::get_lookup_count`].
-pub const LOOKUP_COUNT: usize = 4;
-
-/// Most hits that a search returns.
-pub const MAX_HIT_COUNT: usize = 50;
+use crate::vocabulary::Vocabulary;
 
 /// Limits the bytes of the rated titles and keywords, multiplied by [`Query::estimate_rating_cost`]. A term of four
 /// words rates four full lists, and a longer one takes no more time.
@@ -22,27 +19,6 @@ const MAX_RATING_COST: usize = 4 * (16 << 10);
 
 /// The most entries of a pair page that are rated.
 const MAX_PAGED_CANDIDATE_COUNT: usize = 32;
-
-/// A record that matches the term. Its `Debug` output omits the key and the title.
-#[derive(Clone, PartialEq, Eq)]
-pub struct SearchHit {
-    pub key: Vec<u8>,
-    pub title: String,
-}
-
-/// The outcome of a search. Its `Debug` output omits every field, since each depends on the term.
-pub struct SearchResults {
-    /// Best match first.
-    pub hits: Vec<SearchHit>,
-    /// Whether `hits` has every title in the table that matches all words of the term.
-    pub is_exhaustive: bool,
-    /// Whether every hit lacks a word, number or sign of the term, or has a word only after a spelling
-    /// correction. Unless `is_exhaustive`, a title that has all of them may still exist.
-    pub is_approximate: bool,
-    /// Whether the hits are approximate, and the first matches less than half of the term, so that none may be on its
-    /// subject.
-    pub is_weak: bool,
-}
 
 /// One search: look up every key of [`Search::list_keys`] in the index matrix, then call [`Search::rank_results`].
 ///
@@ -63,9 +39,7 @@ impl Search {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
         let query = Query::new(term, vocabulary);
         let (mut keys, mut synonym_query) = (query.choose_lists(LOOKUP_COUNT), None);
-        if let Some((term, has_other_words)) =
-            vocabulary.extension.rules.replace_synonyms(&query.all_tokens, vocabulary.has_whole_terms())
-        {
+        if let Some((term, has_other_words)) = vocabulary.extension.rules.replace_synonyms(truncate_term(term)) {
             let synonym_query = synonym_query.insert(Query::new(&term, vocabulary));
             let mut synonym_keys = synonym_query.choose_lists(2);
             if !has_other_words {
@@ -125,13 +99,20 @@ impl Search {
         for ((_, rating), (_, synonym_rating)) in best_ratings.iter_mut().zip(ratings.flatten()) {
             rating.add_synonym_rating(synonym_rating);
         }
+        let is_exact = |entry: Entry| {
+            let postings = lists.iter().flat_map(|(_, postings)| postings).filter(|(other, _)| other.key == entry.key);
+            let texts = Vec::from_iter(postings.map(|(other, _)| other.keywords).chain([entry.title]));
+            queries().any(|query| is_exact_match(&query.all_tokens, &texts))
+        };
         let mut results = select_hits(
             best_ratings,
-            &vocabulary.extension.rules.find_pins(&self.pinned_term, vocabulary.has_whole_terms()),
+            &vocabulary.extension.rules.find_pins(&self.pinned_term),
             vocabulary.get_scopes(),
+            is_exact,
         );
         results.is_exhaustive &= has_all_entries
             && !vocabulary.parameters.has_unindexed_records
+            && vocabulary.extension.revision >= INDEX_REVISION
             && self.query.is_covered_by(&complete_keys, vocabulary);
         Ok(results)
     }
@@ -209,16 +190,4 @@ fn rate_lists<'a>(lists: &[FetchedList<'a>], query: &'a Query, vocabulary: &Voca
         }
     }
     candidates.iter().map(|candidate| (candidate.entry, rate_candidate(candidate, query, vocabulary))).collect()
-}
-
-impl fmt::Debug for SearchHit {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("SearchHit").finish_non_exhaustive()
-    }
-}
-
-impl fmt::Debug for SearchResults {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("SearchResults").finish_non_exhaustive()
-    }
 }

@@ -1,9 +1,10 @@
 //! The choice and order of the hits among the rated records.
 
+use crate::editor_scopes::EditorScopes;
 use crate::list::Entry;
 use crate::query::take_best;
 use crate::ranking::{EXACT_TITLE_BONUS, Rating};
-use crate::{EditorScopes, MAX_HIT_COUNT, SearchHit, SearchResults};
+use crate::results::{MAX_HIT_COUNT, SearchHit, SearchResults};
 
 /// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`] unless it
 /// lacks only numbers.
@@ -51,6 +52,7 @@ pub(crate) fn select_hits(
     mut ratings: Vec<(Entry, Rating)>,
     pins: &[(&str, &str)],
     scopes: &EditorScopes,
+    is_exact: impl Fn(Entry) -> bool,
 ) -> SearchResults {
     remove_weak_candidates(&mut ratings, scopes);
     let mut hits: Vec<SearchHit> = Vec::new();
@@ -95,10 +97,10 @@ pub(crate) fn select_hits(
     scopes.limit_hit_shares(&mut ordered, |&(entry, _)| entry);
     let (listed, omitted) = ordered.split_at(ordered.len().min(MAX_HIT_COUNT - hits.len()));
     hits.extend(listed.iter().map(|(entry, _)| SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() }));
-    let has_complete_hit = !pins.is_empty() || listed.iter().any(|(_, rating)| rating.has_all_words);
+    let has_complete_hit = listed.iter().any(|(_, rating)| rating.has_all_words);
     let first_share = listed.first().map(|(_, rating)| rating.query_share);
     let is_exhaustive = omitted.iter().all(|(_, rating)| !rating.has_all_words_in_title);
-    let is_approximate = !hits.is_empty() && !has_complete_hit;
-    let is_weak = is_approximate && first_share < Some(MIN_STRONG_SHARE);
+    let is_approximate = pins.is_empty() && listed.first().is_some_and(|(entry, _)| !is_exact(*entry));
+    let is_weak = is_approximate && !has_complete_hit && first_share < Some(MIN_STRONG_SHARE);
     SearchResults { hits, is_exhaustive, is_approximate, is_weak }
 }

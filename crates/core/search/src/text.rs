@@ -1,4 +1,5 @@
-//! Folding, word splitting and stemming. Any change here changes the index format.
+//! Folding, stemming and index words: the runs of letters and digits that name a record's lists. Readers of every
+//! release share them, so any change here changes the index format. Matches compare [tokens](crate::token) instead.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -20,60 +21,78 @@ pub(crate) const STOP_WORDS: [&str; 94] = [
 /// Longer words are neither stemmed nor corrected, and are not in the vocabulary.
 pub(crate) const MAX_WORD_BYTES: usize = 31;
 
-/// Calls `visit` with each folded word of `text`, and with the number of capital letters that it had.
+/// Hebrew dots, the Arabic tatweel and the superscript alef. Index words keep them, and tokens do not.
+const OPTIONAL_MARKS: [char; 6] = ['\u{5BF}', '\u{5C1}', '\u{5C2}', '\u{5C7}', '\u{640}', '\u{670}'];
+
+/// Calls `visit` with each index word of `text`, and with the number of capital letters that it had.
 pub(crate) fn visit_words(text: &str, mut visit: impl FnMut(&str, usize)) {
     let decomposed = if text.is_ascii() { text } else { &decompose_text(text) };
-    visit_word_spans(decomposed, |word, capital_count, _| visit(word, capital_count));
-}
-
-/// Like [`visit_words`] for the result of [`decompose_text`], and also passes each word's byte range in it.
-pub(crate) fn visit_word_spans(decomposed: &str, mut visit: impl FnMut(&str, usize, Range<usize>)) {
-    let (mut word, mut capital_count, mut start) = (String::new(), 0, 0);
-    let mut finish_word = |word: &mut String, capital_count: &mut usize, separator: Range<usize>| {
+    let (mut word, mut capital_count) = (String::new(), 0);
+    let mut finish_word = |word: &mut String, capital_count: &mut usize| {
         if !word.is_empty() {
-            visit(word, *capital_count, start..separator.start);
+            visit(word, *capital_count);
         }
         word.clear();
-        (*capital_count, start) = (0, separator.end);
+        *capital_count = 0;
     };
-    for (offset, original) in decomposed.char_indices() {
-        if original.is_ascii_alphanumeric() {
-            capital_count += usize::from(original.is_ascii_uppercase());
-            word.push(original.to_ascii_lowercase());
-            continue;
-        }
-        let end = offset + original.len_utf8();
-        // Only `İ` has a longer lowercase form, and it is already decomposed.
-        match original.to_lowercase().next().unwrap_or(original) {
-            // Apostrophes, the soft hyphen, joiners, and Latin, Hebrew, Arabic and kana diacritics.
-            '\'' | '\u{2019}' | '\u{2BC}' | '\u{AD}' | '\u{200C}' | '\u{200D}' => {}
-            '\u{300}'..='\u{36F}' | '\u{591}'..='\u{5BD}' | '\u{64B}'..='\u{65F}' | '\u{3099}' | '\u{309A}' => {}
-            // Letters that have no Unicode decomposition.
-            'ß' => word.push_str("ss"),
-            'æ' => word.push_str("ae"),
-            'œ' => word.push_str("oe"),
-            'þ' => word.push_str("th"),
-            'đ' | 'ð' => word.push('d'),
-            'ħ' => word.push('h'),
-            'ı' => word.push('i'),
-            'ł' => word.push('l'),
-            'ø' => word.push('o'),
-            'ς' => word.push('σ'),
-            character if is_single_character_word(character) => {
-                finish_word(&mut word, &mut capital_count, offset..offset);
-                word.push(character);
-                finish_word(&mut word, &mut capital_count, end..end);
-            }
-            character if character.is_alphanumeric() => word.push(character),
-            _ => finish_word(&mut word, &mut capital_count, offset..end),
+    for character in decomposed.chars() {
+        capital_count += usize::from(character.is_ascii_uppercase());
+        if is_single_character_word(character) {
+            finish_word(&mut word, &mut capital_count);
+            word.push(character);
+            finish_word(&mut word, &mut capital_count);
+        } else if !append_folded(&mut word, character) {
+            finish_word(&mut word, &mut capital_count);
         }
     }
-    finish_word(&mut word, &mut capital_count, decomposed.len()..decomposed.len());
+    finish_word(&mut word, &mut capital_count);
+}
+
+/// Returns the decomposed `word` in lowercase, without accents. It keeps separators and other marks, but an apostrophe
+/// only between digits.
+pub(crate) fn fold_word(word: &str) -> String {
+    let mut folded = String::with_capacity(word.len());
+    for (offset, character) in word.char_indices().filter(|(_, character)| !OPTIONAL_MARKS.contains(character)) {
+        let is_separator = character == '\'' && word[offset + 1..].starts_with(|next: char| next.is_ascii_digit());
+        if is_separator || !append_folded(&mut folded, character) {
+            folded.push(character);
+        }
+    }
+    folded
+}
+
+/// Appends the lowercase letters of a decomposed `character` to `word`. Returns `false` if it ends an index word.
+#[inline]
+fn append_folded(word: &mut String, character: char) -> bool {
+    if character.is_ascii_alphanumeric() {
+        word.push(character.to_ascii_lowercase());
+        return true;
+    }
+    // Only `İ` has a longer lowercase form, and it is already decomposed.
+    match character.to_lowercase().next().unwrap_or(character) {
+        // Apostrophes, the soft hyphen, joiners, and Latin, Hebrew, Arabic and kana diacritics.
+        '\'' | '\u{2019}' | '\u{2BC}' | '\u{AD}' | '\u{200C}' | '\u{200D}' => {}
+        '\u{300}'..='\u{36F}' | '\u{591}'..='\u{5BD}' | '\u{64B}'..='\u{65F}' | '\u{3099}' | '\u{309A}' => {}
+        // Letters that have no Unicode decomposition.
+        'ß' => word.push_str("ss"),
+        'æ' => word.push_str("ae"),
+        'œ' => word.push_str("oe"),
+        'þ' => word.push_str("th"),
+        'đ' | 'ð' => word.push('d'),
+        'ħ' => word.push('h'),
+        'ı' => word.push('i'),
+        'ł' => word.push('l'),
+        'ø' => word.push('o'),
+        'ς' => word.push('σ'),
+        lowercase if lowercase.is_alphanumeric() => word.push(lowercase),
+        _ => return false,
+    }
+    true
 }
 
 /// Kana and ideographs are written without spaces, so each character is a word.
 pub(crate) fn is_single_character_word(character: char) -> bool {
-    matches!(character, '\u{3041}'..='\u{30FA}' | '\u{3400}'..='\u{9FFF}')
+    matches!(character, '\u{3041}'..='\u{3098}' | '\u{309B}'..='\u{30FA}' | '\u{3400}'..='\u{9FFF}')
 }
 
 /// Splits `text` into lowercase words without accents or apostrophes.

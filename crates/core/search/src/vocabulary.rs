@@ -2,24 +2,14 @@
 //!
 //! It is fixed when the index is built. Words that it lacks are still indexed, so it only affects quality.
 
-use serde::{Deserialize, Serialize};
-
+use crate::editor_scopes::EditorScopes;
+use crate::error::IndexError;
 use crate::page_extension::{Extension, is_extension_word};
+use crate::parameters::{INDEX_REVISION, LOOKUP_COUNT, Parameters};
 use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, stem_word};
-use crate::{EditorScopes, IndexError, LOOKUP_COUNT};
 
 /// Format 1 was a B+ tree without a public page.
 const FORMAT_VERSION: u8 = 2;
-
-/// Each revision of a format only adds postings, so every reader of the format can use every revision. A publisher
-/// writes only the postings of an index's own revision, which a rebuild raises. Revision 1 added inner words and pair
-/// pages, 2 the editors' scopes, 3 stop words in smaller pair pages, 4 whole numbers, designations and the signs of
-/// keywords, and 5 more notations of signs.
-#[cfg(not(target_family = "wasm"))]
-pub const INDEX_REVISION: u8 = 5;
-
-pub(crate) const WHOLE_TERM_REVISION: u8 = 4;
-pub(crate) const SIGN_NOTATION_REVISION: u8 = 5;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
 const MAX_COMPARED_WORD_COUNT: usize = 200;
@@ -66,32 +56,6 @@ impl Word {
     /// Titles with any other word are also in the list of its first character.
     pub fn is_title_word(&self) -> bool {
         self.statistics.title_frequency != TitleFrequency::Never
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Parameters {
-    /// The number of lists that whole titles are hashed to.
-    pub title_list_count: u32,
-    /// The number of characters that name a prefix list.
-    pub prefix_length: u8,
-    /// A title is in a pair list for every two of this many of its frequent terms.
-    pub paired_term_count: u8,
-    /// The rarity assumed for a word that the vocabulary lacks.
-    pub unknown_rarity: u8,
-    /// Whether the table has records that wait for a rebuild to enter the index.
-    pub has_unindexed_records: bool,
-}
-
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            title_list_count: 1 << 16,
-            prefix_length: 3,
-            paired_term_count: 0,
-            unknown_rarity: 8,
-            has_unindexed_records: false,
-        }
     }
 }
 
@@ -191,19 +155,13 @@ impl Vocabulary {
         &self.extension.scopes
     }
 
-    /// Limits the share of the records under `prefixes`, those of one credential, in every list and result. Returns
-    /// `false` if the public page has no room for them.
-    #[cfg(not(target_family = "wasm"))]
-    pub fn add_scope(&mut self, prefixes: &[String]) -> bool {
-        self.extension.scopes.add_scope(prefixes)
-    }
-
     pub fn get_revision(&self) -> u8 {
         self.extension.revision
     }
 
-    pub(crate) fn has_whole_terms(&self) -> bool {
-        self.extension.revision >= WHOLE_TERM_REVISION
+    /// Returns whether the index has the lists that this release writes, and no others.
+    pub fn has_current_revision(&self) -> bool {
+        self.extension.revision == INDEX_REVISION
     }
 
     pub(crate) fn has_pair_pages(&self) -> bool {

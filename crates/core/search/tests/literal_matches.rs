@@ -26,41 +26,18 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 93] = [
-    ("adrenaline 1/10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
-    ("adrenaline 1\u{2236}10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+const DIFFERENT_TITLES: [(&str, &str, &str); 59] = [
     ("warfarin 2\u{60C}5 mg", "Warfarin 2.5 mg", "Warfarin 5 mg"),
     ("warfarin 5 mg", "Warfarin 5 mg", "Warfarin 0\u{60C}5 mg"),
     ("plasma B -ve", "Plasma B-", "Plasma B+"),
-    ("mother rh negative", "Mother Rh -ve", "Mother Rh +ve"),
-    ("platelets A - donor", "Platelets A- donor", "Platelets A+ donor"),
-    ("adrenaline 1:10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
-    ("adrenaline 1:10,000", "Adrenaline 1:10000", "Adrenaline 1:1,000"),
-    ("adrenaline 1:20000", "Adrenaline 1:20 000", "Adrenaline 1:2000"),
-    ("adrenaline 1/200.000", "Adrenaline 1/200,000", "Adrenaline 1/200"),
-    ("adrenaline 1:2500", "Adrenaline 1:2 500", "Adrenaline 1:25000"),
     ("储存\"-20\"", "储存 -20", "储存 20"),
     ("储存《-20》", "储存 -20", "储存 20"),
-    ("西泮＂.5 mg＂", "西泮 0.5 mg", "西泮 5 mg"),
-    ("左洛复 25 mg", "\"左洛复\"-25 mg", "左洛复 100 mg"),
-    ("blood O - donor", "Blood O- donor", "Blood O+ donor"),
-    ("lorazepam;.5 mg", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
     ("lorazepam 5 mg", "Lorazepam—5 mg", "Lorazepam—.5 mg"),
-    ("左洛复 25 mg", "“左洛复”-25 mg", "左洛复 100 mg"),
     ("储存“-20”", "储存 -20", "储存 20"),
-    ("dalteparin 2 500IU", "Dalteparin 2,500 IU", "Dalteparin 500 IU"),
-    ("dalteparin 2500iu", "Dalteparin 2 500 IU", "Dalteparin 2 500 mg"),
     ("dalteparin 2 500 IU", "Dalteparin 2 500 IU", "Dalteparin 500 IU"),
     ("dalteparin 500iu", "Dalteparin 500 IU", "Dalteparin 2 500 IU"),
-    ("penicillin 1250500", "Penicillin 1 250 500", "Penicillin 1 250"),
-    ("vitamin b6 100", "Vitamin B-6 100 mg", "Vitamin B-6 25 mg"),
-    ("vitamin b6 100", "Vitamin B 6 100 mg", "Vitamin B6 2 100 mg"),
-    ("omega 500", "Omega-3 500 mg", "Omega-3 1 500 mg"),
-    ("omega-3 500", "Omega 3 500 mg", "Omega 3 1000 mg"),
-    ("lorazepam \".5 mg\"", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
     ("lorazepam '.5 mg'", "Lorazepam ‘.5 mg’", "Lorazepam 5 mg"),
     ("storage „-20 C“", "Storage at '-20 C'", "Storage at 20 C"),
-    ("sertraline 25 mg", "Sertraline „Zoloft“-25 mg", "Sertraline 100 mg"),
     ("sertraline 25 mg", "Sertraline \"Zoloft\",25 mg", "Sertraline 0.25 mg"),
     ("weight 5'10\"", "Weight 5′10″", "Weight 5'1\""),
     ("weight 5'1", "Weight 5′1″", "Weight 5’10”"),
@@ -71,7 +48,6 @@ const DIFFERENT_TITLES: [(&str, &str, &str); 93] = [
     ("варфарин 2 мг", "Варфарин 2 мг", "Варфарин 1 мг 2 раза"),
     ("fentanyl 50mcg", "Fentanyl 50 µg", "Fentanyl 50 mg"),
     ("fentanyl 50mcg", "Fentanyl 50µg", "Fentanyl 50mg"),
-    ("warfarin 1-1/2", "Warfarin 1½", "Warfarin 1/2"),
     ("hodgkin lymphoma", "Hodgkin lymphoma", "Non-Hodgkin lymphoma"),
     ("ibuprofen 5%", "Ibuprofen 5 %", "Ibuprofen 5 mg"),
     ("warfarin 2 mg", "Warfarin 2 mg", "Warfarin 1 mg 2 times"),
@@ -83,42 +59,70 @@ const DIFFERENT_TITLES: [(&str, &str, &str); 93] = [
     ("methotrexate 5mg", "Methotrexate 5 mg", "Methotrexate 2.5mg"),
     ("warfarin 1", "Warfarin 1mg", "Warfarin 10mg"),
     ("warfarin 1 mg", "Warfarin 1mg", "Warfarin 1.5mg"),
-    ("warfarin .5 mg", "Warfarin 0.5 mg", "Warfarin 5 mg"),
     ("warfarin 1/2", "Warfarin ½", "Warfarin 1½"),
     ("warfarin 12", "Warfarin 12", "Warfarin 1/2"),
     ("warfarin ٢٫٥", "Warfarin 2.5", "Warfarin ٢٥"),
-    ("heparin 5500", "Heparin 5,500", "Heparin 5.500"),
-    ("heparin 1000", "Heparin 1.000", "Heparin 10.000"),
-    ("heparin 1000", "Heparin 1'000", "Heparin 1"),
-    ("heparin 3500", "Heparin 3 500", "Heparin 4 500"),
     ("heparin 500", "Heparin 500", "Heparin 2 500"),
     ("heparin 2 500", "Heparin 2\u{A0}500", "Heparin 12\u{A0}500"),
-    ("prednisona 2'5 mg", "Prednisona 2,5 mg", "Prednisona 25 mg"),
     ("prednisona 25 mg", "Prednisona 25 mg", "Prednisona 2’5 mg"),
     ("glucose 5%,50 ml", "Glucose 5%,50 ml", "Glucose 5%,500 ml"),
-    ("sertraline 25 mg", "Sertraline (Zoloft)-25 mg", "Sertraline 100 mg"),
     ("ondansetron 4", "Ondansetron 4 mg", "Ondansetron 8 mg IV"),
     ("dexamethasone IV", "Dexamethasone IV", "Dexamethasone 4 mg"),
     ("haemophilia a treatment", "Haemophilia A: treatment", "Haemophilia B treatment"),
-    ("diabetes tipo I", "Diabetes tipo 1", "Diabetes tipo II"),
     ("chiari I malformation", "Chiari I malformation", "Chiari II malformation"),
     ("heparin 5", "Heparin 5", "Heparin 5 000"),
     ("interferon 106", "Interferon 106", "Interferon 10⁶"),
     ("adrenaline 1:1000", "Adrenaline 1:1000", "Adrenaline 1:10000"),
     ("morphine 5 mg", "Morphine 5 mg", "Morphine 10 mg/5 ml"),
+    ("omega 500", "Omega-3 500 mg", "Omega-3 1 500 mg"),
     ("vitamin b1", "Vitamin B1", "Vitamin B12"),
     ("storage 20", "Storage at 20", "Storage at -20"),
     ("storage -20", "Storage at −20", "Storage at 20"),
     ("dose <12 years", "Dose <12 years", "Dose >12 years"),
     ("blood type O-", "Blood type O-", "Blood type O+"),
-    ("blood type O negative", "Blood type O-", "Blood type O+"),
-    ("blood type O-ve", "Blood type O negative", "Blood type O"),
     ("hepatitis a", "Hepatitis A", "Hepatitis B: a guide"),
     ("quinine", "Quinine", "Quinidine"),
     ("prednisone", "Prednisone", "Prednisolone"),
     ("hydroxyzine tablets", "Hydroxyzine tablets", "Hydralazine tablets"),
     ("adrenaline IM dose", "Adrenaline IM dose", "Adrenaline IV dose"),
     ("migraine with aura", "Migraine with aura", "Migraine without aura"),
+];
+
+/// The same, where the first title has the term only in another notation, so that it is approximate too.
+const RESPELLED_TITLES: [(&str, &str, &str); 34] = [
+    ("adrenaline 1/10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+    ("adrenaline 1\u{2236}10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+    ("mother rh negative", "Mother Rh -ve", "Mother Rh +ve"),
+    ("platelets A - donor", "Platelets A- donor", "Platelets A+ donor"),
+    ("adrenaline 1:10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+    ("adrenaline 1:10,000", "Adrenaline 1:10000", "Adrenaline 1:1,000"),
+    ("adrenaline 1:20000", "Adrenaline 1:20 000", "Adrenaline 1:2000"),
+    ("adrenaline 1/200.000", "Adrenaline 1/200,000", "Adrenaline 1/200"),
+    ("adrenaline 1:2500", "Adrenaline 1:2 500", "Adrenaline 1:25000"),
+    ("西泮＂.5 mg＂", "西泮 0.5 mg", "西泮 5 mg"),
+    ("左洛复 25 mg", "\"左洛复\"-25 mg", "左洛复 100 mg"),
+    ("blood O - donor", "Blood O- donor", "Blood O+ donor"),
+    ("lorazepam;.5 mg", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
+    ("左洛复 25 mg", "“左洛复”-25 mg", "左洛复 100 mg"),
+    ("dalteparin 2 500IU", "Dalteparin 2,500 IU", "Dalteparin 500 IU"),
+    ("dalteparin 2500iu", "Dalteparin 2 500 IU", "Dalteparin 2 500 mg"),
+    ("penicillin 1250500", "Penicillin 1 250 500", "Penicillin 1 250"),
+    ("vitamin b6 100", "Vitamin B-6 100 mg", "Vitamin B-6 25 mg"),
+    ("vitamin b6 100", "Vitamin B 6, 100 mg", "Vitamin B6 2 100 mg"),
+    ("omega-3 500", "Omega 3 500 mg", "Omega 3 1000 mg"),
+    ("lorazepam \".5 mg\"", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
+    ("sertraline 25 mg", "Sertraline „Zoloft“-25 mg", "Sertraline 100 mg"),
+    ("warfarin 1-1/2", "Warfarin 1½", "Warfarin 1/2"),
+    ("warfarin .5 mg", "Warfarin 0.5 mg", "Warfarin 5 mg"),
+    ("heparin 5500", "Heparin 5,500", "Heparin 5.50"),
+    ("heparin 1000", "Heparin 1.000", "Heparin 10.000"),
+    ("heparin 1000", "Heparin 1'000", "Heparin 1"),
+    ("heparin 3500", "Heparin 3 500", "Heparin 4 500"),
+    ("prednisona 2'5 mg", "Prednisona 2,5 mg", "Prednisona 25 mg"),
+    ("sertraline 25 mg", "Sertraline (Zoloft)-25 mg", "Sertraline 100 mg"),
+    ("diabetes tipo I", "Diabetes tipo 1", "Diabetes tipo II"),
+    ("blood type O negative", "Blood type O-", "Blood type O+"),
+    ("blood type O-ve", "Blood type O negative", "Blood type O"),
     ("drugs you can't take", "Drugs you cannot take", "Drugs you can take"),
 ];
 
@@ -132,13 +136,14 @@ const WEAKER_TITLES: [(&str, &str, &str); 4] = [
 
 #[test]
 fn literal_match_is_first_however_long_its_title_is() {
-    for (term, title, other_title) in DIFFERENT_TITLES.into_iter().chain(WEAKER_TITLES) {
+    let exact_cases = DIFFERENT_TITLES.into_iter().chain(WEAKER_TITLES).map(|case| (case, false));
+    for ((term, title, other_title), is_approximate) in exact_cases.chain(RESPELLED_TITLES.map(|case| (case, true))) {
         let other = Record {
             hints: SearchHints { rank: 100, keywords: Vec::new() },
             ..create_record("other", other_title, "")
         };
         let records = [create_record("literal", &[title, SUBTITLE].concat(), ""), other];
-        assert_first_hit(&records, term, "literal", false);
+        assert_first_hit(&records, term, "literal", is_approximate);
         for index in create_indexes(&records) {
             // Both records can be too weak for a term with a further word.
             let first_hit = find_first_hit(&index, &format!("pregnancy, {term}"));
@@ -149,7 +154,7 @@ fn literal_match_is_first_however_long_its_title_is() {
 
 #[test]
 fn another_drug_number_or_sign_is_never_an_exact_match() {
-    for (term, _, other_title) in DIFFERENT_TITLES {
+    for (term, _, other_title) in DIFFERENT_TITLES.into_iter().chain(RESPELLED_TITLES).chain(WEAKER_TITLES) {
         for index in create_indexes(&[create_record("other", other_title, "")]) {
             assert!(find_first_hit(&index, term).is_none_or(|(_, is_approximate)| is_approximate), "term {term:?}");
         }
@@ -157,20 +162,42 @@ fn another_drug_number_or_sign_is_never_an_exact_match() {
 }
 
 #[test]
-fn other_notation_is_an_exact_match() {
+fn other_notation_is_exact_only_after_a_listed_normalisation() {
     let cases = [
-        ("levothyroxine 100 mcg", "Levothyroxine 100 µg"),
-        ("amoxicillin 250mg/5ml", "Amoxicillin 250 mg/5 ml"),
-        ("e119", "E11.9 Diabetes"),
-        ("J45.909", "J45909 Asthma"),
-        ("brca1", "BRCA1/2 test"),
-        ("covid19", "COVID-19 vaccine"),
-        ("שלום", "\u{5E9}\u{5C1}לום בית"),
-        ("السكري", "مرض الس\u{640}كري"),
+        ("levothyroxine 100 mcg", "Levothyroxine 100 µg", false),
+        ("amoxicillin 250mg/5ml", "Amoxicillin 250 mg/5 ml", false),
+        ("שלום", "\u{5E9}\u{5C1}לום בית", false),
+        ("السكري", "مرض الس\u{640}كري", false),
+        ("freezer -80", "Freezer \u{200E}\u{2212}\u{200E}80", false),
+        ("स्वास्थ्य", "मानसिक स्वास्थ्य", false),
+        ("e119", "E11.9 Diabetes", true),
+        ("J45.909", "J45909 Asthma", true),
+        ("brca1", "BRCA1/2 test", true),
+        ("covid19", "COVID-19 vaccine", true),
     ];
-    let records = create_titled_records(&cases.map(|(_, title)| title));
-    for (index, (term, _)) in cases.into_iter().enumerate() {
-        assert_first_hit(&records, term, &format!("key-{index}"), false);
+    let records = create_titled_records(&cases.map(|(_, title, _)| title));
+    for (index, (term, _, is_approximate)) in cases.into_iter().enumerate() {
+        assert_first_hit(&records, term, &format!("key-{index}"), is_approximate);
+    }
+}
+
+#[test]
+fn exact_match_has_every_typed_token_in_its_title_or_keywords() {
+    let mut record = create_keyword_record("guide", "Kidney stones without fever", &["vitamin D 400 IU", "no salt"]);
+    record.value = "Stones are also called calculi.".into();
+    let exact_terms = ["kidney stone", "STONES kidney", "without fever", "kidney vitamin d", "400iu", "no salt"];
+    let other_terms = [
+        "kidney sto",
+        "kidny stones",
+        "kidneystones",
+        "calculi",
+        "kidney fever",
+        "the kidney",
+        "kidney 400 mg",
+        "salt",
+    ];
+    for (terms, is_approximate) in [(&exact_terms[..], false), (&other_terms, true)] {
+        terms.iter().for_each(|term| assert_first_hit(std::slice::from_ref(&record), term, "guide", is_approximate));
     }
 }
 
@@ -213,7 +240,7 @@ fn same_number_with_a_stray_space_is_first_and_approximate() {
 #[test]
 fn another_roman_numeral_follows_the_typed_number() {
     let titles = [&format!("Morquio syndrome type IV{}", SUBTITLE.repeat(2)), "Morquio syndrome type I"];
-    assert_first_hit(&create_titled_records(&titles), "morquio syndrome 4", "key-0", false);
+    assert_first_hit(&create_titled_records(&titles), "morquio syndrome 4", "key-0", true);
 }
 
 #[test]
@@ -227,7 +254,7 @@ fn word_in_the_text_precedes_a_similar_title_and_follows_a_literal_one() {
     let text = "Quinine is also called quinine sulfate.";
     let records =
         [create_record("similar", "Quinidine", ""), create_record("text", &["Malaria", SUBTITLE].concat(), text)];
-    assert_first_hit(&records, "quinine", "text", false);
+    assert_first_hit(&records, "quinine", "text", true);
     let records =
         [create_record("similar", "Quinidine", text), create_record("title", &["Quinine", SUBTITLE].concat(), "")];
     assert_first_hit(&records, "quinine", "title", false);
@@ -244,8 +271,8 @@ fn keywords_keep_their_signs_numbers_and_beginnings_at_any_position() {
                 &[&earlier_keywords, "HER2-", "2.5 mg", "Ibrance"],
             ),
         ];
-        for term in ["HER2-", "her2 negative", "2.5", "ibran"] {
-            assert_first_hit(&records, term, "negative", false);
+        for (term, is_approximate) in [("HER2-", false), ("2.5", false), ("her2 negative", true), ("ibran", true)] {
+            assert_first_hit(&records, term, "negative", is_approximate);
         }
         assert_first_hit(&records[..1], "HER2-", "positive", true);
         assert_first_hit(&records[1..], "palbociclib 5 mg", "negative", true);
@@ -275,15 +302,11 @@ fn stop_word_with_a_meaning_is_found() {
         "Living with ME",
         "Negative tests",
     ]);
-    for (term, key) in [
-        ("A-", "key-0"),
-        ("a+", "key-1"),
-        ("A negative", "key-0"),
-        ("a pos", "key-1"),
-        ("ME", "key-3"),
-        ("a negative test", "key-4"),
-    ] {
+    for (term, key) in [("A-", "key-0"), ("a+", "key-1"), ("blood type a-ve", "key-0"), ("ME", "key-3")] {
         assert_first_hit(&records, term, key, false);
+    }
+    for (term, key) in [("A negative", "key-0"), ("a pos", "key-1"), ("a negative test", "key-4")] {
+        assert_first_hit(&records, term, key, true);
     }
 }
 

@@ -79,6 +79,17 @@ fn rare_words_decide_a_question() {
 }
 
 #[test]
+fn sentence_fetches_the_word_that_titles_have() {
+    let mut records = create_guides();
+    records.extend((0..6).map(|index| create_record(&format!("gout-{index}"), "Gout", "")));
+    let text = "A doctor mentioned complications at the appointment.";
+    records.extend((0..2).map(|index| create_record(&format!("other-{index}"), "Checkups", text)));
+    let hits =
+        MemoryIndex::build(&records).run_search("my doctor mentioned gout complications at the appointment").hits;
+    assert!(hits.iter().any(|hit| hit.title == "Gout"));
+}
+
+#[test]
 fn prefixes_match() {
     assert_first_hits(&[("kidney sto", "Kidney Stones"), ("obs", "Obsessive-Compulsive Disorder"), ("h", "Hay Fever")]);
 }

@@ -120,13 +120,38 @@ fn titles_under_one_prefix_do_not_empty_a_page_of_the_others() {
 #[test]
 fn very_large_table_fetches_the_subject_beside_an_unknown_word() {
     let mut trainer = tpir_search::VocabularyTrainer::default();
-    let titles = [&["High"; 4][..], &["BPH", "Natural", "Constipation", "Back", "Pain", "Blackfan"]].concat();
-    titles.repeat(20).iter().for_each(|title| trainer.add_record(&create_record(&"k".repeat(200), title, "")));
+    // "Natural" and "environmental" are as rare as the subjects, but mostly in texts.
+    let mut records = vec![("High", ""); 4];
+    records.extend([("BPH", ""), ("Back", ""), ("Pain", ""), ("Blackfan", ""), ("Natural", "environmental")]);
+    records.extend([("Constipation", "natural environmental"), ("Gout", "")].repeat(3));
+    records.extend([("Constipation", ""), ("Gout", "")]);
+    for (title, text) in records.repeat(20) {
+        trainer.add_record(&create_record(&"k".repeat(200), title, text));
+    }
     let vocabulary = trainer.train_vocabulary(2_000_000);
-    for (term, expected_stem) in
-        [("high bp", "high"), ("natural remedies for constipation", "constip"), ("backpain", "back")]
-    {
+    for (term, expected_stem) in [
+        ("high bp", "high"),
+        ("natural remedies for constipation", "constip"),
+        ("environmental remedies for gout", "gout"),
+        ("backpain", "back"),
+    ] {
         let keys = Search::new(term, &vocabulary).list_keys();
         assert_eq!((keys.len(), &keys[1][2..]), (3, expected_stem.as_bytes()), "term {term:?}");
     }
+}
+
+#[test]
+fn joined_or_unfinished_title_is_found_among_full_lists() {
+    let mut records = Vec::new();
+    for word in ["Back", "Pain", "Kidney", "Stones", "Stomach", "Stool", "Stop"] {
+        records.extend((0..1400).map(|index| create_record(&format!("{word}{index:0200}"), word, "")));
+    }
+    let titles = ["Back pain", "Kidney stones"].map(|title| create_record(title, title, ""));
+    records.extend(titles.clone());
+    let mut index = MemoryIndex::build(&records);
+    assert!(index.values.keys().any(|key| key[1] == PAIR_PAGE_KIND));
+    let terms = ["backpain", "kidney sto"];
+    assert_eq!(terms.map(|term| index.run_search(term).hits[0].title.clone()), ["Back pain", "Kidney stones"]);
+    index.delete_records(&titles);
+    assert!(terms.iter().all(|term| index.run_search(term).hits.iter().all(|hit| !hit.title.contains(' '))));
 }

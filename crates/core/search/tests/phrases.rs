@@ -104,13 +104,13 @@ fn phrase_matches_beside_a_number_but_not_inside_one() {
 }
 
 #[test]
-fn number_matches_its_separate_words_only_in_an_earlier_revision() {
+fn number_of_a_phrase_keeps_its_separators_apart_from_those_of_thousands() {
     let records = create_titled_records(&["Helpline"]);
     let mut rules = PhraseRules::default();
-    // Release 0.3.0 folds "24/7" like this phrase.
-    rules.add_pin(&["24 7".into()], "key-0", Some(&records[0]));
-    let indexes = [3, 4].map(|revision| MemoryIndex::build_revision(&records, &[], revision).with_rules(rules.clone()));
-    assert_eq!(indexes.map(|index| is_pinned(&index, "24/7 line")), [true, false]);
+    rules.add_pin(&["24/7", "10,000 units", "2 5"].map(String::from), "key-0", Some(&records[0]));
+    let index = MemoryIndex::build(&records).with_rules(rules);
+    let terms = ["24/7 line", "10000 units", "10 000 units", "24 7", "2.5", "10 units"];
+    assert_eq!(terms.map(|term| is_pinned(&index, term)), [true, true, true, false, false, false]);
 }
 
 /// Returns the most synonyms and 50 pins with the largest titles that take at most `max_bytes`.

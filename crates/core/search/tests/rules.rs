@@ -81,3 +81,19 @@ fn results_are_weak_if_they_match_little_of_the_term() {
         assert_eq!(terms.map(|term| index.run_search(term).is_weak), [true, false, false, false]);
     }
 }
+
+#[test]
+fn synonym_makes_a_named_sign_exact() {
+    let records = create_titled_records(&["Blood type A-", "Blood type A+", "HER2-negative tumors", "HER2-positive"]);
+    let mut rules = PhraseRules::default();
+    for (phrase, meaning) in [("a negative", "A-"), ("a pos", "A+"), ("HER2-", "HER2 negative")] {
+        rules.add_synonym(&[phrase.to_owned()], meaning);
+    }
+    let index = MemoryIndex::build(&records).with_rules(rules);
+    for (term, expected_index) in
+        [("A negative", 0), ("a pos", 1), ("a negative blood", 0), ("her2-", 2), ("HER2-ve tumor", 2)]
+    {
+        let results = index.run_search(term);
+        assert_eq!((&results.hits[0].key, results.is_approximate), (&records[expected_index].key, false), "{term}");
+    }
+}

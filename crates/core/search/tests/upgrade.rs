@@ -1,11 +1,19 @@
-//! Indexes of earlier revisions. That of revision 0 is as release df4192e built it from the titles in the file.
+//! Indexes of earlier revisions, as releases built them: revision 0 by df4192e, and revision 5 by 2dfb180.
 
 mod common;
 
-use common::{MemoryIndex, create_titled_records};
+use std::collections::BTreeMap;
+
+use common::{MemoryIndex, create_record, create_titled_records};
+use rand::prelude::*;
 use serde::Deserialize;
-use tpir_search::{INDEX_REVISION, Indexer, STATISTICS_KEY, Vocabulary, needs_rebuild};
+use tpir_search::{
+    INDEX_REVISION, IndexError, Indexer, PostingLocations, RecordChange, STATISTICS_KEY, Vocabulary,
+    update_outdated_index,
+};
 use tpir_table::{Record, SearchHints};
+
+const PAIR_PAGE_KIND: u8 = 6;
 
 #[derive(Deserialize)]
 struct StoredIndex {
@@ -22,26 +30,154 @@ fn load_revision_0() -> (Vec<Record>, MemoryIndex) {
     (records, MemoryIndex { public_page, indexer, values: values.into_iter().collect() })
 }
 
+fn load_revision_5() -> (Vec<Record>, MemoryIndex) {
+    type Rows = Vec<(String, String, Vec<String>)>;
+    let (rows, public_page, values): (Rows, Vec<u8>, BTreeMap<Vec<u8>, Vec<u8>>) =
+        postcard::from_bytes(include_bytes!("data/revision_5.postcard")).unwrap();
+    let records = rows.into_iter().enumerate().map(|(index, (title, value, keywords))| Record {
+        hints: SearchHints { keywords, rank: 0 },
+        ..create_record(&format!("key-{index:02}"), &title, &value)
+    });
+    let indexer = Indexer::new(Vocabulary::decode(&public_page).unwrap());
+    (records.collect(), MemoryIndex { public_page, indexer, values })
+}
+
+fn scan_index(index: &MemoryIndex) -> PostingLocations {
+    let lists = Vec::from_iter(index.values.iter().map(|(key, value)| Record::new(key.clone(), value.clone())));
+    let read_chunk = |chunk_index: usize| Ok::<_, IndexError>(vec![lists[chunk_index].clone()]);
+    PostingLocations::scan_index(index.indexer.get_vocabulary(), lists.len(), read_chunk).unwrap()
+}
+
+fn change_record(index: &mut MemoryIndex, locations: &PostingLocations, old: Option<&Record>, new: Option<&Record>) {
+    let read_value = |key: &[u8]| Ok::<_, IndexError>(index.values.get(key).cloned());
+    let changes = [RecordChange { old_record: old, new_record: new }];
+    index.apply_edits(&update_outdated_index(&index.indexer, locations, &changes, read_value).unwrap());
+}
+
+/// Returns the keys of the lists that contain `text`.
+fn find_lists(index: &MemoryIndex, text: &[u8]) -> Vec<Vec<u8>> {
+    let lists = index.values.iter().filter(|(_, value)| value.windows(text.len()).any(|bytes| bytes == text));
+    lists.map(|(key, _)| key.clone()).collect()
+}
+
 #[test]
 fn older_index_is_searched_without_a_false_claim() {
-    let (records, index) = load_revision_0();
-    for record in &records {
-        assert_eq!(index.run_search(record.title.as_ref().unwrap()).hits[0].key, record.key);
-    }
-    assert_eq!(index.run_search("type ii diabetes").hits[0].title, "Type 2 diabetes");
-    assert!(index.run_search("blood").is_exhaustive);
-    for term in ["سكري", "เบาหวาน", "천식", "a1c"] {
-        assert!(!index.run_search(term).is_exhaustive, "{term}");
+    for (records, index) in [load_revision_0(), load_revision_5()] {
+        for record in &records {
+            let results = index.run_search(record.title.as_ref().unwrap());
+            assert_eq!((&results.hits[0].key, results.is_exhaustive), (&record.key, false));
+        }
+        assert_eq!(index.run_search("type ii diabetes").hits[0].title, "Type 2 diabetes");
+        assert!(index.needs_rebuild() && !MemoryIndex::build(&records).needs_rebuild());
     }
 }
 
 #[test]
-fn older_index_accepts_edits_and_asks_for_a_rebuild() {
-    let (records, mut index) = load_revision_0();
-    assert!(index.needs_rebuild() && !MemoryIndex::build(&records).needs_rebuild());
-    index.delete_records(&records);
-    assert!(index.needs_rebuild());
-    assert!(index.values.keys().eq([&STATISTICS_KEY]));
+fn signs_numbers_and_pins_of_revision_5_are_found() {
+    let index = load_revision_5().1;
+    for (term, expected_title) in [
+        ("blood A-", "Blood type A-"),
+        ("mother A-VE", "Mother A-VE"),
+        ("2.5 mg", "Warfarin 2.50mg"),
+        ("her2-", "Warfarin 2.50mg"),
+        ("1:10,000", "Adrenaline IM 1:10,000"),
+        ("d’alzheimer", "Maladie d'Alzheimer"),
+        ("เลือด", "โรคไข้เลือดออก"),
+        ("स्वास्थ्य", "स्वास्थ्य सलाह"),
+        ("I can’t breathe", "Emergency"),
+        ("(\u{2212}5 mg taper)", "Emergency"),
+        ("10,000 units", "Emergency"),
+        ("24/7 line", "Emergency"),
+        ("RH-VE bleeding", "Emergency"),
+        ("j'ai envie d'en finir", "Emergency"),
+        ("อยากฆ่าตัวตายค่ะ", "Emergency"),
+    ] {
+        let results = index.run_search(term);
+        assert_eq!(
+            (results.hits.first().map(|hit| &*hit.title), results.is_approximate),
+            (Some(expected_title), false),
+            "{term}"
+        );
+    }
+}
+
+#[test]
+fn deletion_leaves_no_posting_in_an_older_index() {
+    for (records, mut index) in [load_revision_0(), load_revision_5()] {
+        let locations = scan_index(&index);
+        for record in &records {
+            assert!(!find_lists(&index, &record.key).is_empty());
+            change_record(&mut index, &locations, Some(record), None);
+            assert!(find_lists(&index, &record.key).is_empty());
+        }
+        assert!(index.values.keys().eq([&STATISTICS_KEY]));
+    }
+}
+
+/// That release removes a record from the lists that its own build would put it in.
+#[test]
+fn older_index_gets_no_posting_that_its_release_cannot_remove() {
+    for load_index in [load_revision_0, load_revision_5] {
+        let ((records, built), mut index) = (load_index(), load_index().1);
+        let locations = scan_index(&index);
+        for record in &records {
+            let retitled = Record { title: Some("Zebra 2.5".into()), ..record.clone() };
+            change_record(&mut index, &locations, Some(record), Some(&retitled));
+            assert_eq!(find_lists(&index, &record.key), find_lists(&index, b"Zebra 2.5"));
+            assert_eq!(index.run_search("zebra").hits[0].key, record.key);
+
+            change_record(&mut index, &locations, Some(&retitled), Some(record));
+            assert!(find_lists(&index, b"Zebra").is_empty());
+            assert_eq!(index.run_search(record.title.as_ref().unwrap()).hits[0].key, record.key);
+            let built_lists = find_lists(&built, &record.key);
+            assert!(find_lists(&index, &record.key).iter().all(|key| built_lists.contains(key)));
+        }
+    }
+}
+
+/// That release would look for them under the words of the new value.
+#[test]
+fn new_value_removes_only_the_postings_of_the_old_text() {
+    let (records, mut index) = load_revision_5();
+    let (locations, record) = (scan_index(&index), &records[2]);
+    let count_hits = |index: &MemoryIndex| {
+        ["coumadin", "warfarin", "2.5", "1000"]
+            .map(|term| index.run_search(term).hits.iter().filter(|hit| hit.key == record.key).count())
+    };
+    assert_eq!(count_hits(&index), [1; 4]);
+    change_record(&mut index, &locations, Some(record), Some(&Record { value: "Other text".into(), ..record.clone() }));
+    assert_eq!(count_hits(&index), [0, 1, 1, 1]);
+}
+
+#[test]
+fn deletion_leaves_no_entry_in_the_pair_pages_of_an_older_index() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut create_title = || String::from_iter((0..3).map(|_| format!("w{}z ", rng.random_range(10..50))));
+    // Long keys give pair pages to few records.
+    let records = Vec::from_iter((0..10_000).map(|index| create_record(&format!("{index:0200}"), &create_title(), "")));
+    let mut index = MemoryIndex::build_revision(&records, &[], INDEX_REVISION - 1);
+    assert!(index.values.keys().any(|key| key[1] == PAIR_PAGE_KIND));
+    let changes =
+        Vec::from_iter(records.iter().map(|record| RecordChange { old_record: Some(record), new_record: None }));
+    let read_value = |key: &[u8]| Ok::<_, IndexError>(index.values.get(key).cloned());
+    index.apply_edits(&update_outdated_index(&index.indexer, &scan_index(&index), &changes, read_value).unwrap());
+    assert!(
+        index
+            .values
+            .iter()
+            .all(|(key, value)| key[1] != PAIR_PAGE_KIND && (value.len() == 2 || *key == STATISTICS_KEY))
+    );
+}
+
+#[test]
+fn new_index_has_each_record_in_the_lists_of_revision_5() {
+    let (records, old_index) = load_revision_5();
+    let new_index = MemoryIndex::build(&records);
+    for record in &records {
+        let mut missing_keys = find_lists(&old_index, &record.key);
+        missing_keys.retain(|key| !find_lists(&new_index, &record.key).contains(key));
+        assert_eq!(Vec::from_iter(missing_keys.iter().map(|key| String::from_utf8_lossy(&key[1..]))), [""; 0]);
+    }
 }
 
 #[test]
@@ -65,87 +201,4 @@ fn older_publisher_rebuilds_a_new_index_after_one_change() {
     let (built_record_count, change_count, _): (u64, u64, u64) =
         postcard::from_bytes(&index.values[&STATISTICS_KEY[..]]).unwrap();
     assert!(change_count + 1 >= 32.max(built_record_count / 2));
-}
-
-fn create_revision_4_records() -> Vec<Record> {
-    let mut records = create_titled_records(&["Blood type A-", "Warfarin 2.5mg", "Adrenaline IM", "HbA1c", "1,000 IU"]);
-    records[0].hints = SearchHints { keywords: vec!["Rh-".into(), "donor ".repeat(12), "type I".into()], rank: 1 };
-    records
-}
-
-fn hash_index(index: &MemoryIndex) -> String {
-    blake3::hash(&postcard::to_stdvec(&(&index.public_page, &index.values)).unwrap()).to_hex()[..16].to_owned()
-}
-
-#[test]
-fn index_of_revision_3_is_built_and_edited_as_its_release_does() {
-    let records = create_revision_4_records();
-    let mut index = MemoryIndex::build_revision(&records[..2], &[], 3);
-    index.insert_records(&records[2..]);
-    // Release 0.3.0 gives this hash for the same steps.
-    assert_eq!(hash_index(&index), "66157cfcb961b6e5");
-    let statistics = Some(&index.values[&STATISTICS_KEY[..]][..]);
-    assert_eq!([3, INDEX_REVISION].map(|revision| needs_rebuild(statistics, 3, revision)), [Ok(false), Ok(true)]);
-}
-
-#[test]
-fn index_of_revision_0_gets_no_posting_that_its_release_cannot_remove() {
-    let (records, old_index) = load_revision_0();
-    let mut edited_index = load_revision_0().1;
-    edited_index.delete_records(&records);
-    edited_index.insert_records(&records);
-    for index in [edited_index, MemoryIndex::build_revision(&records, &[], 0)] {
-        assert!(index.values.keys().eq(old_index.values.keys()));
-        assert_eq!(needs_rebuild(Some(&index.values[&STATISTICS_KEY[..]]), 0, 0), Ok(false));
-    }
-}
-
-#[test]
-fn inner_words_that_release_0_3_0_added_to_revision_0_are_removed() {
-    let records = load_revision_0().0;
-    let mut index = MemoryIndex::build_revision(&[], &[], 3);
-    index.insert_records(&records);
-    index.indexer = Indexer::new(Vocabulary::default());
-    index.delete_records(&records);
-    assert!(index.values.keys().eq([&STATISTICS_KEY]));
-}
-
-#[test]
-fn capital_ve_finds_its_title_and_pin_in_revision_4() {
-    let records = common::create_titled_records(&["Mother A-VE", "Emergency"]);
-    let mut rules = tpir_search::PhraseRules::default();
-    // Revision 4 stores "RH-VE bleeding" as this phrase.
-    rules.add_pin(&["rh ve bleeding".to_owned()], "key-1", Some(&records[1]));
-    let index = MemoryIndex::build_revision(&records, &[], 4).with_rules(rules);
-    let titles = ["A-VE", "RH-VE bleeding"].map(|term| index.run_search(term).hits[0].title.clone());
-    assert_eq!(titles, ["Mother A-VE", "Emergency"]);
-}
-
-#[test]
-fn pin_of_revision_3_with_a_negative_dose_matches_after_any_dash() {
-    // The encoding of no synonyms, and of one pin with its phrases, title and key.
-    let pins = vec![((vec!["5- mg taper "], "Emergency"), "key-0")];
-    let old_rules = postcard::from_bytes(&postcard::to_stdvec(&(0u8, pins)).unwrap()).unwrap();
-    let records = create_titled_records(&["Emergency"]);
-    let mut rules = tpir_search::PhraseRules::default();
-    rules.add_pin(&["-5 mg taper".to_owned()], "key-0", Some(&records[0]));
-    assert!(rules == old_rules);
-    let index = MemoryIndex::build_revision(&records, &[], 3).with_rules(old_rules);
-    for term in ["-5 mg taper", "(-5 mg taper)", "\u{2212}5 mg taper", "\u{FF0D}5 mg taper"] {
-        assert_eq!(index.run_search(term).hits.len(), 1, "{term}");
-    }
-}
-
-#[test]
-fn signs_of_revision_5_are_written_only_after_a_rebuild() {
-    let mut records = common::create_titled_records(&["Plasma", "Vaccine"]);
-    records[0].hints.keywords = vec!["A-VE".to_owned()];
-    records[1].hints.keywords = vec!["保存-70度".to_owned()];
-    for (revision, is_outdated) in [(4, true), (5, false)] {
-        let mut index = MemoryIndex::build_revision(&records, &[], revision);
-        let flags = ["plasma a-", "vaccine -70"].map(|term| index.run_search(term).is_approximate);
-        assert_eq!((flags, index.needs_rebuild()), ([is_outdated; 2], is_outdated));
-        index.delete_records(&records);
-        assert!(index.run_search("a-").hits.is_empty());
-    }
 }

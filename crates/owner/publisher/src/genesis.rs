@@ -24,7 +24,7 @@ pub struct TableOptions {
     pub editor_tokens: Vec<String>,
     /// The records come from another table, whose history counts as lost.
     pub has_lost_history: bool,
-    /// Builds the search index of an earlier release, for tests of the upgrade.
+    /// Makes the search index state an earlier revision, for tests of the upgrade.
     pub index_revision: Option<u8>,
 }
 

@@ -90,19 +90,20 @@ pub async fn are_replicas_upgraded(replica: &Replica) -> bool {
     join_all(requests).await.into_iter().all(|revision| revision >= Some(INDEX_REVISION))
 }
 
-/// Returns the revision in which a relayout of `view` may build the index.
+/// Returns the newest revision of the index of `view` that every replica can maintain. A relayout builds only
+/// [`INDEX_REVISION`], so none is possible while this is lower.
 pub async fn choose_index_revision(replica: &Replica, view: &View) -> Result<u8> {
     let view = view.clone();
     let revision = run_blocking(move || read_index_revision(&view)).await?;
     Ok(if revision >= INDEX_REVISION || are_replicas_upgraded(replica).await { INDEX_REVISION } else { revision })
 }
 
-/// Returns whether a relayout that builds `new_revision` would improve the results of searches. Blocks.
-pub fn is_index_outdated(view: &View, new_revision: u8) -> Result<bool> {
+/// Returns whether a relayout would improve the results of searches. Blocks.
+pub fn is_index_outdated(view: &View) -> Result<bool> {
     if read_unindexed_count(view)? > 0 {
         return Ok(true);
     }
     let statistics = view.read_record(MatrixId::Index, &STATISTICS_KEY)?;
     let value = statistics.as_ref().map(|record| &record.value[..]);
-    Ok(tpir_search::needs_rebuild(value, read_index_revision(view)?, new_revision)?)
+    Ok(tpir_search::needs_rebuild(value, read_index_revision(view)?)?)
 }

@@ -18,6 +18,7 @@ mod leader;
 mod local_table;
 mod metrics;
 mod owner_deployment;
+mod posting_locations;
 mod quota;
 mod raft;
 mod readiness;

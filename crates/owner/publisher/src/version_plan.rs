@@ -2,13 +2,17 @@
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
-use tpir_search::{IndexEdit, Indexer, RecordChange, Vocabulary, is_searchable, update_index_with_cache};
+use tpir_search::{
+    IndexEdit, Indexer, PostingLocations, RecordChange, Vocabulary, is_searchable, update_index_with_cache,
+    update_outdated_index,
+};
 use tpir_store::View;
 use tpir_table::{
     Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError, ValueFormat,
@@ -37,6 +41,8 @@ pub struct VersionPlan<'a> {
     indexer: &'a Indexer,
     /// Replaces `indexer` once [`Self::add_scopes`] has changed its vocabulary.
     extended_indexer: Option<Indexer>,
+    /// It must be set if the index is of another revision than [`tpir_search::INDEX_REVISION`].
+    pub posting_locations: Option<Arc<PostingLocations>>,
     /// The changes of committed edits that the index does not reflect yet. Updating a list once serves them all.
     pending_changes: Vec<RecordPair>,
     deferred_count: u64,
@@ -117,6 +123,7 @@ impl<'a> VersionPlan<'a> {
             plans: PerMatrix::from_fn(|matrix| planners[matrix].start_plan(&*rows.readers[matrix])),
             indexer,
             extended_indexer: None,
+            posting_locations: None,
             pending_changes: Vec::new(),
             deferred_count: 0,
             index_cache: None,
@@ -226,6 +233,12 @@ impl<'a> VersionPlan<'a> {
     pub fn commit_edits(&mut self, edits: PreparedEdits) {
         self.plans.records.commit_request(edits.records);
         self.deferred_count += edits.deferred_count;
+        if self.posting_locations.is_some() {
+            // An index of another revision gets only some of a new title's postings.
+            let changes = edits.changes.iter().map(create_change);
+            let is_new = |change: &RecordChange| change.new_record.is_some() && !change.keeps_title_and_hints();
+            self.deferred_count += changes.filter(is_new).count() as u64;
+        }
         self.refreshes_rules |= edits.affects_rules;
         match edits.index {
             Some(request) => {
@@ -291,13 +304,15 @@ impl<'a> VersionPlan<'a> {
         &self,
         pairs: impl Iterator<Item = &'b RecordPair>,
     ) -> Result<PreparedRequest, PlanError> {
-        let changes =
-            Vec::from_iter(pairs.map(|(old, new)| RecordChange { old_record: old.as_ref(), new_record: new.as_ref() }));
+        let changes = Vec::from_iter(pairs.map(create_change));
         let read_value = |key: &[u8]| anyhow::Ok(self.get_record(MatrixId::Index, key)?.map(|record| record.value));
         let (indexer, layout_id) = (self.get_indexer(), self.view.get_manifest().layout_id);
         let cache = self.index_cache.map(|cache| cache.select_partition(layout_id, indexer.get_vocabulary()));
-        let edits = update_index_with_cache(indexer, &changes, cache.as_ref().map(|cache| &cache.updates), read_value)
-            .map_err(PlanError::Storage)?;
+        let edits = match &self.posting_locations {
+            Some(locations) => update_outdated_index(indexer, locations, &changes, read_value),
+            None => update_index_with_cache(indexer, &changes, cache.as_ref().map(|cache| &cache.updates), read_value),
+        };
+        let edits = edits.map_err(PlanError::Storage)?;
         let dictionary = &self.view.get_metadata().index.dictionary;
         let compress_list = |list: &Record| {
             self.compressed_list_count.fetch_add(1, Ordering::Relaxed);
@@ -332,6 +347,10 @@ fn has_same_postings(old_record: Option<&Record>, new_record: Option<&Record>) -
     let (Some(old), Some(new)) = (old_record, new_record) else { return old_record == new_record };
     let is_html = |record: &Record| record.declaration.format == Some(ValueFormat::Html);
     old.has_same_content(new) && is_html(old) == is_html(new)
+}
+
+fn create_change((old, new): &RecordPair) -> RecordChange<'_> {
+    RecordChange { old_record: old.as_ref(), new_record: new.as_ref() }
 }
 
 /// A record with a long title or many keywords counts as several changes, since it is in as many more lists.

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tpir_table::Record;
 
-use super::indexer::{Indexer, OwnedPosting, is_searchable};
+use super::entry::is_searchable;
+use super::indexer::{Indexer, OwnedPosting};
 use super::pair_pages::PagedEntry;
 use super::statistics::{STATISTICS_KEY, Statistics};
 use super::truncation::select_postings;
-use crate::Vocabulary;
 use crate::list::{ListKey, PostingList};
+use crate::vocabulary::Vocabulary;
 
 const SHARD_COUNT: usize = 4096;
 const MAX_BACKLOG_LENGTH: usize = 8192;
@@ -64,7 +65,7 @@ impl IndexBuilder {
     /// The key of `record` must be new.
     pub fn add_record(&self, record: &Record) {
         self.searchable_count.fetch_add(is_searchable(record).into(), Ordering::Relaxed);
-        let postings = self.indexer.list_postings(record, self.indexer.get_vocabulary().get_revision());
+        let postings = self.indexer.list_postings(record);
         let thread_index = rayon::current_thread_index().unwrap_or(0) % self.backlogs.len();
         let paged_entry =
             postings.first().and_then(|(_, posting)| self.indexer.create_paged_entry(posting.entry.clone()));

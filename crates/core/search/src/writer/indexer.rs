@@ -1,50 +1,25 @@
 //! The postings of a record. They depend only on the record and the vocabulary, so they can be found again to remove
 //! them.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tpir_table::{Record, is_user_key};
+use tpir_table::Record;
 
+use super::entry::{KEYWORD_SEPARATOR, join_keywords, list_keyword_pieces, list_keyword_words};
 use super::pair_pages::{PageEncoder, PagedEntry};
+use super::record_text::get_text;
 use super::term_table::{Term, TermTable};
 use super::text_terms::select_text_terms;
+use super::truncation::TITLE_VARIANT_GROUP;
 use crate::inner_words::list_inner_words;
 use crate::list::{ABBREVIATION_STRENGTH, KEYWORD_STRENGTH, ListKey, OwnedEntry, Posting, Relevance, hash_terms};
-use crate::query::take_rarest_term;
+use crate::parameters::Parameters;
+use crate::query::{MAX_SHORT_WORD_BYTES, take_rarest_term};
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
-use crate::text::{find_expansion, select_content_words, split_words};
-use crate::token::{Token, select_content_tokens, split_revision_tokens};
-use crate::vocabulary::{TitleFrequency, Vocabulary, WHOLE_TERM_REVISION, Word, WordStatistics};
-
-/// Every posting repeats this much of the keywords. Later ones are only in their own lists.
-const MAX_ENTRY_KEYWORD_BYTES: usize = 64;
-
-/// Returns whether `record` is in the index. One with keywords and no title is listed under its key.
-pub fn is_searchable(record: &Record) -> bool {
-    is_user_key(&record.key) && (record.title.is_some() || !record.hints.keywords.is_empty())
-}
-
-impl OwnedEntry {
-    /// Returns `None` for a record that is not searchable. `revision` is that of the index.
-    pub fn new(record: &Record, revision: u8) -> Option<Self> {
-        if !is_searchable(record) {
-            return None;
-        }
-        let keywords = if revision < WHOLE_TERM_REVISION {
-            join_keywords(list_keyword_words(record))
-        } else {
-            join_keywords(list_keyword_tokens(record, revision).iter().map(format_keyword))
-        };
-        Some(Self {
-            title: record.title.as_deref().map_or_else(|| String::from_utf8_lossy(&record.key), Cow::from).into(),
-            key: record.key.as_slice().into(),
-            keywords: keywords.into(),
-            rank: record.hints.rank,
-        })
-    }
-}
+use crate::text::{find_expansion, get_prefix, is_stop_word, select_content_words, split_words, stem_word};
+use crate::token::{Token, split_tokens};
+use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct OwnedPosting {
@@ -58,35 +33,15 @@ impl OwnedPosting {
     }
 }
 
-/// Returns the content words of each keyword of `record`.
-pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
-    let list_words = |keyword: &String| -> Vec<String> {
-        select_content_words(&split_words(keyword)).into_iter().map(str::to_owned).collect()
-    };
-    record.hints.keywords.iter().flat_map(list_words).collect()
-}
-
-fn list_keyword_tokens(record: &Record, revision: u8) -> Vec<Token> {
-    let list_tokens = |keyword: &String| {
-        Vec::from_iter(select_content_tokens(&split_revision_tokens(keyword, revision)).into_iter().cloned())
-    };
-    record.hints.keywords.iter().flat_map(list_tokens).collect()
-}
-
-fn format_keyword(token: &Token) -> String {
-    token.attach_sign(&token.text, token.get_sign())
-}
-
-/// Joins those of `words` that fit in [`MAX_ENTRY_KEYWORD_BYTES`].
-fn join_keywords(words: impl IntoIterator<Item = String>) -> String {
-    let mut keywords = String::new();
-    for word in words {
-        if keywords.len() + word.len() <= MAX_ENTRY_KEYWORD_BYTES {
-            keywords.extend([&word, " "]);
-        }
-    }
-    keywords.pop();
-    keywords
+/// Returns the title lists of a title of two words as it is also typed: joined, and with only three letters of its
+/// second word. In a large table, no other list of such a term is likely to have that title.
+fn list_title_variants(words: &[&str], stems: &[&str], parameters: &Parameters) -> Vec<ListKey> {
+    let [first, second] = words else { return Vec::new() };
+    let (joined, beginning) = ([*first, second].concat(), get_prefix(second, MAX_SHORT_WORD_BYTES));
+    vec![
+        ListKey::for_title(&[&stem_word(&joined)], parameters),
+        ListKey::for_title(&[stems[0], &stem_word(beginning)], parameters),
+    ]
 }
 
 /// A vocabulary, prepared for indexing records.
@@ -110,13 +65,33 @@ impl Indexer {
         self.vocabulary.has_pair_pages().then(|| PagedEntry::new(entry, &self.terms))?
     }
 
-    /// Returns the postings that `record` has in an index of `revision`, at most one for each list, apart from pair pages.
-    pub(super) fn list_postings(&self, record: &Record, revision: u8) -> Vec<(ListKey, OwnedPosting)> {
-        let Some(entry) = OwnedEntry::new(record, revision).map(Arc::new) else { return Vec::new() };
+    /// Returns the postings of `record`, at most one for each list, apart from pair pages.
+    pub(super) fn list_postings(&self, record: &Record) -> Vec<(ListKey, OwnedPosting)> {
+        self.create_postings(record, false)
+    }
+
+    /// Returns postings of `record` only in lists where every revision has it: those of its stored title and of the
+    /// index words of that title and of its keywords.
+    pub(super) fn list_portable_postings(&self, record: &Record) -> Vec<(ListKey, OwnedPosting)> {
+        let (title, hints) = (record.title.clone(), record.hints.clone());
+        self.create_postings(&Record { title, hints, ..Record::new(record.key.clone(), []) }, true)
+    }
+
+    fn create_postings(&self, record: &Record, is_portable: bool) -> Vec<(ListKey, OwnedPosting)> {
+        let Some(entry) = OwnedEntry::new(record).map(Arc::new) else { return Vec::new() };
         let all_title_words = split_words(&entry.title);
         let title_words = select_content_words(&all_title_words);
         let keyword_words = list_keyword_words(record);
-        let words: Vec<&str> = title_words.iter().copied().chain(keyword_words.iter().map(String::as_str)).collect();
+        let mut words: Vec<&str> =
+            title_words.iter().copied().chain(keyword_words.iter().map(String::as_str)).collect();
+        let keyword_range = title_words.len()..words.len();
+        let keyword_pieces = list_keyword_pieces(record);
+        let texts = keyword_pieces.iter().map(String::as_str).chain([&*entry.title]).filter(|_| !is_portable);
+        let tokens = Vec::from_iter(texts.flat_map(split_tokens));
+        // A token can also be a part of an index word: "d'Alzheimer", "5mg".
+        for word in tokens.iter().flat_map(Token::list_index_words) {
+            words.extend((!is_stop_word(word) && !words.contains(&word)).then_some(word));
+        }
         let terms: Vec<Term> = words.iter().map(|word| self.terms.find_title_term(word)).collect();
         let weights: Vec<f32> =
             terms.iter().map(|term| compute_word_weight(term.statistics, &self.vocabulary)).collect();
@@ -147,13 +122,18 @@ impl Indexer {
         if !title_words.is_empty() {
             let stems: Vec<&str> = terms[..title_words.len()].iter().map(|term| &*term.stem).collect();
             add_posting(ListKey::for_title(&stems, parameters), Relevance::default());
+            if self.vocabulary.has_pair_pages() && !is_portable {
+                for key in list_title_variants(&title_words, &stems, parameters) {
+                    add_posting(key, Relevance { group: TITLE_VARIANT_GROUP, ..Relevance::default() });
+                }
+            }
         }
         let mut frequent_terms = Vec::new();
         for (index, (word, term)) in words.iter().zip(&terms).enumerate() {
-            let relevance = if index < title_words.len() {
-                compute_relevance(weights[index], weights[index], 0)
-            } else {
+            let relevance = if keyword_range.contains(&index) {
                 compute_relevance(weights[index], 0.0, KEYWORD_STRENGTH)
+            } else {
+                compute_relevance(weights[index], weights[index].min(title_weight), 0)
             };
             add_posting(ListKey::for_term(&term.stem), relevance);
             let prefix_relevance = Relevance { group: hash_terms(&[&term.stem]) as u8, text_strength: 0, ..relevance };
@@ -167,7 +147,10 @@ impl Indexer {
                 frequent_terms.push((rarity, term.stem.to_string()));
             }
         }
-        for (word, &word_weight) in words.iter().zip(&weights).filter(|_| revision > 0) {
+        if is_portable {
+            return postings;
+        }
+        for (word, &word_weight) in words.iter().zip(&weights) {
             let relevance = compute_relevance(word_weight, word_weight.min(title_weight) / 2.0, 0);
             for inner_word in list_inner_words(word) {
                 let relevance = Relevance { group: hash_terms(&[inner_word]) as u8, ..relevance };
@@ -175,15 +158,12 @@ impl Indexer {
                 add_posting(ListKey::for_short_inner_word(inner_word), relevance);
             }
         }
-        if revision >= WHOLE_TERM_REVISION {
-            let weight = compute_word_weight(None, &self.vocabulary).min(title_weight);
-            for token in
-                split_revision_tokens(&entry.title, revision).into_iter().chain(list_keyword_tokens(record, revision))
-            {
-                // A designation is also found without its sign.
-                for term in token.get_whole_term().into_iter().chain(token.is_designation.then_some(token.text)) {
-                    add_posting(ListKey::for_term(&term), compute_relevance(weight, weight, 0));
-                }
+        let weight = compute_word_weight(None, &self.vocabulary).min(title_weight);
+        for token in &tokens {
+            // "A-" is also found without its sign.
+            let unsigned = (is_stop_word(&token.text) && !token.is_stop_word).then(|| token.text.clone());
+            for term in token.get_whole_term().into_iter().chain(unsigned) {
+                add_posting(ListKey::for_term(&term), compute_relevance(weight, weight, 0));
             }
         }
         let paired_stems: Vec<String> =
@@ -199,7 +179,7 @@ impl Indexer {
                 add_posting(key, Relevance { group, ..compute_relevance(weight, weight.min(title_weight), 0) });
             }
         }
-        for (term, text_strength) in select_text_terms(&self.terms, &record.value, &title_words, &terms) {
+        for (term, text_strength) in select_text_terms(&self.terms, &get_text(record), &title_words, &terms) {
             let expansion =
                 find_expansion(&term.stem, &title_words, 2).filter(|_| text_strength == ABBREVIATION_STRENGTH);
             let matched_title_weight = weights[expansion.unwrap_or_default()].iter().sum();
@@ -209,37 +189,34 @@ impl Indexer {
                 compute_relevance(word_weight, matched_title_weight, text_strength),
             );
         }
-        if revision >= WHOLE_TERM_REVISION {
-            self.add_later_keywords(record, &entry, &mut postings);
-        }
+        self.add_later_keywords(&keyword_pieces, &entry, &mut postings);
         postings
     }
 
     /// Gives each posting the keywords that caused it, if `entry` had no room for them. Without them, a reader cannot
     /// match a beginning, a sign or a whole number.
-    fn add_later_keywords(&self, record: &Record, entry: &OwnedEntry, postings: &mut [(ListKey, OwnedPosting)]) {
+    fn add_later_keywords(&self, pieces: &[String], entry: &OwnedEntry, postings: &mut [(ListKey, OwnedPosting)]) {
         let mut keywords_by_list: HashMap<ListKey, Vec<String>> = HashMap::default();
-        for token in list_keyword_tokens(record, self.vocabulary.get_revision()) {
-            let keyword = format_keyword(&token);
-            if entry.keywords.split(' ').any(|other| other == keyword) {
-                continue;
-            }
-            let mut keys = Vec::from_iter(token.get_whole_term().map(|term| ListKey::for_term(&term)));
-            for word in token.list_index_words() {
+        for piece in pieces.iter().filter(|piece| entry.keywords.split(KEYWORD_SEPARATOR).all(|other| other != *piece))
+        {
+            let (tokens, index_words) = (split_tokens(piece), split_words(piece));
+            let mut keys =
+                Vec::from_iter(tokens.iter().filter_map(|token| Some(ListKey::for_term(&token.get_whole_term()?))));
+            for word in tokens.iter().flat_map(Token::list_index_words).chain(index_words.iter().map(String::as_str)) {
                 keys.extend([ListKey::for_term(&self.terms.find_title_term(word).stem), ListKey::for_initial(word)]);
-                for word in list_inner_words(word).chain([&**word]) {
+                for word in list_inner_words(word).chain([word]) {
                     keys.extend(ListKey::for_prefix(word, &self.vocabulary.parameters));
                     keys.push(ListKey::for_short_inner_word(word));
                 }
             }
             for key in keys {
                 let keywords = keywords_by_list.entry(key).or_default();
-                keywords.extend((!keywords.contains(&keyword)).then(|| keyword.clone()));
+                keywords.extend((!keywords.contains(piece)).then(|| piece.clone()));
             }
         }
         for (key, posting) in postings {
-            if let Some(words) = keywords_by_list.remove(key) {
-                let keywords = format!("{} {}", entry.keywords, join_keywords(words)).trim().into();
+            if let Some(pieces) = keywords_by_list.remove(key) {
+                let keywords = format!("{}{KEYWORD_SEPARATOR}{}", entry.keywords, join_keywords(&pieces)).trim().into();
                 posting.entry = Arc::new(OwnedEntry { keywords, ..entry.clone() });
             }
         }

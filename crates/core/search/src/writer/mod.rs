@@ -2,10 +2,13 @@
 
 mod build;
 mod dictionary;
+mod entry;
 mod indexer;
 mod memo_table;
-pub(crate) mod page_budget;
+mod outdated_index;
+mod page_budget;
 mod pair_pages;
+mod record_text;
 mod rules;
 mod statistics;
 mod term_table;
@@ -16,8 +19,10 @@ mod update;
 
 pub use build::IndexBuilder;
 pub use dictionary::train_index_dictionary;
-pub use indexer::{Indexer, is_searchable};
+pub use entry::is_searchable;
+pub use indexer::Indexer;
 pub use memo_table::MemoTable;
+pub use outdated_index::{PostingLocations, update_outdated_index};
 pub use page_budget::MAX_RULES_BYTES;
 pub use statistics::{STATISTICS_KEY, needs_rebuild};
 pub use training::{TRAINING_SAMPLE_COUNT, VocabularyTrainer};

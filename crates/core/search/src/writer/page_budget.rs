@@ -3,11 +3,12 @@
 use tpir_table::{MAX_BLOB_BYTES, MAX_TITLE_BYTES};
 
 use crate::page_extension::Extension;
-use crate::{EditorScopes, PhraseRules, Vocabulary};
+use crate::phrases::PhraseRules;
+use crate::vocabulary::Vocabulary;
 
 /// For the words, their pair pages' sizes and the parameters.
 pub(super) const MAX_WORDS_BYTES: usize = 80 << 10;
-pub(crate) const MAX_SCOPES_BYTES: usize = 48 << 10;
+const MAX_SCOPES_BYTES: usize = 48 << 10;
 /// The rest, less a margin for the ends of the parts.
 pub const MAX_RULES_BYTES: usize = MAX_BLOB_BYTES - MAX_WORDS_BYTES - MAX_SCOPES_BYTES - (1 << 10);
 
@@ -29,13 +30,15 @@ impl PhraseRules {
     }
 }
 
-impl EditorScopes {
-    pub(crate) fn measure_page_bytes(&self) -> usize {
-        measure_extension(Extension { scopes: self.clone(), ..Extension::default() })
-    }
-}
-
 impl Vocabulary {
+    /// Limits the share of the records under `prefixes`, those of one credential, in every list and result. Returns
+    /// `false` if the public page has no room for them.
+    pub fn add_scope(&mut self, prefixes: &[String]) -> bool {
+        self.extension.scopes.add_scope(prefixes, |scopes| {
+            measure_extension(Extension { scopes: scopes.clone(), ..Extension::default() }) <= MAX_SCOPES_BYTES
+        })
+    }
+
     /// Returns the public page.
     ///
     /// An earlier release may have stored parts that exceed their shares. If they then exceed the page too, it omits

@@ -13,11 +13,12 @@ use rayon::prelude::*;
 use tpir_table::Record;
 
 use super::term_table::TermTable;
+use crate::editor_scopes::EditorScopes;
 use crate::entry_codec::{CodedEntry, EntryCoder, MAX_ENTRY_COUNT, Symbol, apply_case, list_coded_words};
 use crate::list::{ListKey, OwnedEntry};
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::text::{select_content_words, split_words};
-use crate::{EditorScopes, Vocabulary};
+use crate::vocabulary::Vocabulary;
 
 /// A title is in a page for every two of this many of its rarest frequent terms.
 const MAX_TERM_COUNT: usize = 8;
@@ -58,7 +59,7 @@ impl PagedEntry {
         let is_short = title_words.len() <= MAX_SHORT_TITLE_TERM_COUNT && terms.len() == title_words.len();
         let home_page_id =
             choose_page_ids(&Vec::from_iter(terms.iter().map(|&(term, _)| term))).next().filter(|_| is_short);
-        let keyword_words = entry.keywords.split_terminator(' ').flat_map(split_words);
+        let keyword_words = entry.keywords.split_whitespace().flat_map(split_words);
         terms.extend(keyword_words.filter_map(|word| find_term(&word)));
         let stop_words = all_title_words.iter().filter(|word| is_paged_stop_word(word));
         terms.extend(stop_words.map(|word| (PagedTerm::from_stop_word(word), hash_word(word))));

@@ -2,10 +2,9 @@
 
 use tpir_table::Record;
 
-use crate::Vocabulary;
 use crate::list::OwnedEntry;
 use crate::phrases::{PhraseRule, PhraseRules, fold_phrase};
-use crate::token::split_tokens;
+use crate::vocabulary::Vocabulary;
 
 impl PhraseRules {
     /// A term that contains one of `phrases` is also searched with `meaning` in its place.
@@ -15,7 +14,7 @@ impl PhraseRules {
 
     /// A term that contains one of `phrases` lists `record`, the current record of `key`, first.
     pub fn add_pin(&mut self, phrases: &[String], key: &str, record: Option<&Record>) {
-        let title = record.and_then(|record| OwnedEntry::new(record, 0)).map(|entry| entry.title.into());
+        let title = record.and_then(OwnedEntry::new).map(|entry| entry.title.into());
         let phrases = if title.is_some() { phrases } else { &[] };
         self.pins.push((create_rule(phrases, title.unwrap_or_default()), key.to_owned()));
     }
@@ -43,5 +42,5 @@ impl Vocabulary {
 }
 
 fn create_rule(phrases: &[String], text: String) -> PhraseRule {
-    PhraseRule { phrases: phrases.iter().map(|phrase| fold_phrase(&split_tokens(phrase))).collect(), text }
+    PhraseRule { phrases: phrases.iter().map(|phrase| fold_phrase(phrase)).collect(), text }
 }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tpir_table::INDEX_KEY_PREFIX;
 
-use crate::IndexError;
+use crate::error::IndexError;
+use crate::parameters::INDEX_REVISION;
 
 pub const STATISTICS_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
 
@@ -51,10 +52,10 @@ impl Statistics {
     }
 }
 
-/// Returns whether a rebuild as `new_revision` would give clearly better results. `value` is that of
+/// Returns whether a rebuild would give clearly better results. `value` is that of
 /// [`STATISTICS_KEY`] in an index of `revision`.
-pub fn needs_rebuild(value: Option<&[u8]>, revision: u8, new_revision: u8) -> Result<bool, IndexError> {
-    let statistics = Statistics::decode(value, revision)?.filter(|_| value.is_none() || revision == new_revision);
+pub fn needs_rebuild(value: Option<&[u8]>, revision: u8) -> Result<bool, IndexError> {
+    let statistics = Statistics::decode(value, revision)?.filter(|_| value.is_none() || revision == INDEX_REVISION);
     let Some(Statistics { built_record_count, change_count, degraded_list_count }) = statistics else {
         return Ok(true);
     };

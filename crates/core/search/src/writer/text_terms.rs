@@ -9,28 +9,11 @@ use crate::list::ABBREVIATION_STRENGTH;
 use crate::text::{MAX_WORD_BYTES, find_expansion, visit_words};
 use crate::vocabulary::WordStatistics;
 
-/// Later bytes of a value are not read.
-const MAX_TEXT_BYTES: usize = 4096;
-
 /// Each term of a new record can cost the rewrite of one list.
 const MAX_TEXT_TERM_COUNT: usize = 12;
 
 /// A word that more than one record in eight has is not a term of a text.
 const MIN_RARITY: f32 = 3.0;
-
-/// Returns the beginning of `value` if that is UTF-8 text, and an empty string otherwise.
-pub(super) fn get_text(value: &[u8]) -> &str {
-    let beginning = &value[..value.len().min(MAX_TEXT_BYTES)];
-    let text = beginning.utf8_chunks().next().map_or("", |chunk| chunk.valid());
-    match value.len() - text.len() {
-        0 => text,
-        // The limit may have cut a character, and probably a word.
-        _ if text.len() + 3 >= MAX_TEXT_BYTES => {
-            text.trim_end_matches(|character: char| character.is_ascii_alphanumeric())
-        }
-        _ => "",
-    }
-}
 
 /// Returns whether a word of a text can be a term. Numbers and single letters rarely describe a record.
 pub(super) fn is_text_word(word: &str) -> bool {
@@ -44,14 +27,13 @@ struct Occurrences {
     is_capitalized: bool,
 }
 
-/// Returns the terms that best describe `value`, apart from `indexed_terms`, each with its `text_strength`.
+/// Returns the terms that best describe `text`, apart from `indexed_terms`, each with its `text_strength`.
 pub(super) fn select_text_terms<'a>(
     term_table: &'a TermTable,
-    value: &[u8],
+    text: &str,
     title_words: &[&str],
     indexed_terms: &[Term],
 ) -> Vec<(Term<'a>, u8)> {
-    let text = get_text(value);
     let mut occurrences: HashMap<Cow<str>, Occurrences> =
         HashMap::with_capacity_and_hasher(text.len() / 12, Default::default());
     let (mut word_count, mut synonym_end) = (0u32, 0);

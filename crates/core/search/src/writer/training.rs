@@ -5,16 +5,16 @@ use std::cmp::Reverse;
 use foldhash::{HashMap, HashSet};
 use tpir_table::Record;
 
-use super::indexer::list_keyword_words;
+use super::entry::list_keyword_words;
 use super::page_budget::MAX_WORDS_BYTES;
-use super::text_terms::{get_text, is_text_word};
+use super::record_text::get_text;
+use super::text_terms::is_text_word;
 use super::truncation::{LIST_BYTES, measure_posting};
 use crate::list::OwnedEntry;
 use crate::page_extension::Extension;
+use crate::parameters::{INDEX_REVISION, Parameters};
 use crate::text::{MAX_WORD_BYTES, is_stop_word, select_content_words, split_words, stem_word, visit_words};
-use crate::vocabulary::{
-    INDEX_REVISION, MAX_RARITY, MAX_SHARD_BITS, Parameters, TitleFrequency, Vocabulary, Word, WordStatistics,
-};
+use crate::vocabulary::{MAX_RARITY, MAX_SHARD_BITS, TitleFrequency, Vocabulary, Word, WordStatistics};
 
 /// A uniform sample of this many records gives as good a vocabulary as the whole table.
 pub const TRAINING_SAMPLE_COUNT: usize = 1 << 16;
@@ -67,7 +67,7 @@ pub struct VocabularyTrainer {
 impl VocabularyTrainer {
     pub fn add_record(&mut self, record: &Record) {
         self.sample_count += 1;
-        let Some(entry) = OwnedEntry::new(record, 0) else { return };
+        let Some(entry) = OwnedEntry::new(record) else { return };
         let posting_bytes = measure_posting(&entry.to_ref()) as u64;
         self.searchable_count += 1;
         self.posting_bytes += posting_bytes;
@@ -77,7 +77,7 @@ impl VocabularyTrainer {
         for word in seen_words.iter().filter(|word| word.len() <= MAX_WORD_BYTES) {
             self.words.entry(word.clone()).or_default().add_counts(WordCounts { record_count: 1, title_count: 1 });
         }
-        visit_words(get_text(&record.value), |word, _| {
+        visit_words(&get_text(record), |word, _| {
             if is_text_word(word) && !seen_words.contains(word) && !is_stop_word(word) {
                 seen_words.insert(word.to_owned());
                 self.words.entry(word.to_owned()).or_default().record_count += 1;
@@ -105,7 +105,7 @@ impl VocabularyTrainer {
         self.train_for_revision(record_count, INDEX_REVISION)
     }
 
-    /// Like [`Self::train_vocabulary`], for an index that a publisher of an earlier `revision` can maintain.
+    /// Like [`Self::train_vocabulary`], for an index that states another `revision`. Tests of the upgrade use it.
     pub fn train_for_revision(self, record_count: u64, revision: u8) -> Vocabulary {
         if self.searchable_count == 0 {
             return Vocabulary { extension: Extension { revision, ..Extension::default() }, ..Vocabulary::default() };
@@ -132,8 +132,8 @@ impl VocabularyTrainer {
         };
         let list_capacity = (LIST_BYTES as u64 * self.searchable_count / self.posting_bytes) as f64;
         let total_bytes = self.posting_bytes as f64 * scale;
-        let has_pair_pages = revision > 0 && total_bytes >= MIN_PAGED_BYTES;
-        let is_large = revision > 0 && total_bytes >= MIN_LARGE_BYTES;
+        let has_pair_pages = total_bytes >= MIN_PAGED_BYTES;
+        let is_large = total_bytes >= MIN_LARGE_BYTES;
         let max_text_bytes = if is_large { max_text_bytes.min(MAX_LARGE_TABLE_TEXT_BYTES) } else { max_text_bytes };
         let describe_word = |(text, counts): (&String, WordCounts)| {
             let stem_counts = stems[&*stem_word(text)];

@@ -5,11 +5,14 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 use tpir_table::MAX_INDEX_VALUE_BYTES;
 
-use crate::EditorScopes;
+use crate::editor_scopes::EditorScopes;
 use crate::list::{ABBREVIATION_STRENGTH, Entry, ListKey, ListKind, Posting};
 
 /// The capacity of every list but a title list, before compression.
 pub(super) const LIST_BYTES: usize = 4096;
+
+/// The group of a title's posting in the title list of another spelling. A full list drops it like a copy of a title.
+pub(super) const TITLE_VARIANT_GROUP: u8 = 1;
 
 const HEADER_BYTES: usize = 2;
 
@@ -59,7 +62,9 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting], scopes: &Edit
         let is_text = is_text_posting(posting);
         let group = (posting.relevance.group, is_text, if is_title_list { posting.entry.title } else { "" });
         let group_size = group_sizes.entry(group).or_default();
-        if !is_text {
+        if is_title_list && posting.relevance.group == TITLE_VARIANT_GROUP {
+            turns.extend((*group_size == 0).then_some((1, index)));
+        } else if !is_text {
             turns.push((*group_size, index));
         } else if *group_size < MAX_TEXT_POSTING_COUNT {
             turns.push((*group_size * TITLE_POSTINGS_PER_TEXT_POSTING, index));

@@ -11,8 +11,8 @@ use super::indexer::{Indexer, OwnedPosting};
 use super::memo_table::MemoTable;
 use super::statistics::{STATISTICS_KEY, Statistics};
 use super::truncation::{LIST_BYTES, is_text_posting, measure_posting, select_postings};
-use crate::IndexError;
 use crate::entry_codec::{decode_entries, list_coded_words};
+use crate::error::IndexError;
 use crate::list::{ListKey, OwnedEntry, PostingList, Relevance};
 
 /// An insertion, replacement or deletion of one record.
@@ -20,6 +20,15 @@ use crate::list::{ListKey, OwnedEntry, PostingList, Relevance};
 pub struct RecordChange<'a> {
     pub old_record: Option<&'a Record>,
     pub new_record: Option<&'a Record>,
+}
+
+impl RecordChange<'_> {
+    /// Returns whether the record exists before and after the change, with the same title, keywords and rank.
+    pub fn keeps_title_and_hints(&self) -> bool {
+        self.old_record
+            .zip(self.new_record)
+            .is_some_and(|(old, new)| (&old.title, &old.hints) == (&new.title, &new.hints))
+    }
 }
 
 /// A change to the index matrix.
@@ -30,9 +39,12 @@ pub struct IndexEdit {
     pub value: Option<Vec<u8>>,
 }
 
+/// A removal has the key of its record.
 #[derive(Clone, PartialEq)]
-enum ListChange {
-    Remove(OwnedPosting),
+pub(super) enum ListChange {
+    Remove(Box<[u8]>),
+    /// Removes the record's posting only if its text caused it.
+    RemoveTextPosting(Box<[u8]>),
     Insert(OwnedPosting),
 }
 
@@ -47,7 +59,7 @@ pub struct UpdateCache {
 }
 
 /// Returns the edits that bring the index up to date with `changes`, which apply in order. They are
-/// sorted by key, with at most one for each.
+/// sorted by key, with at most one for each. The index must be of [`crate::INDEX_REVISION`].
 ///
 /// `read_value` returns the value of a record of the index matrix. It is called in parallel, once for each key.
 pub fn update_index<E: From<IndexError> + Send>(
@@ -79,6 +91,29 @@ pub fn update_index_with_cache<E: From<IndexError> + Send>(
     for (key, change) in list_changes.into_iter().flatten() {
         lists.entry(key).or_default().push(change);
     }
+    let (mut edits, degraded_list_count) = apply_list_changes(indexer, lists, cache, &read_value)?;
+    let revision = indexer.get_vocabulary().get_revision();
+    let create_entry = |record: Option<&Record>| OwnedEntry::new(record?);
+    let changes_entry = |change: &&RecordChange| create_entry(change.old_record) != create_entry(change.new_record);
+    let change_count = changes.par_iter().filter(changes_entry).count();
+    if change_count + degraded_list_count > 0
+        && let Some(mut statistics) = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref(), revision)?
+    {
+        statistics.change_count += change_count as u64;
+        statistics.degraded_list_count += degraded_list_count as u64;
+        edits.push(IndexEdit { key: STATISTICS_KEY.to_vec(), value: Some(statistics.encode(revision)) });
+    }
+    edits.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    Ok(edits)
+}
+
+/// Returns the edits of the changed `lists`, and the number that they degrade.
+pub(super) fn apply_list_changes<E: From<IndexError> + Send>(
+    indexer: &Indexer,
+    lists: HashMap<ListKey, Vec<ListChange>>,
+    cache: Option<&UpdateCache>,
+    read_value: impl Fn(&[u8]) -> Result<Option<Vec<u8>>, E> + Sync,
+) -> Result<(Vec<IndexEdit>, usize), E> {
     let has_pages = lists.keys().any(|key| key.get_page_id().is_some());
     let coded_words = if has_pages { list_coded_words(indexer.get_vocabulary()) } else { Vec::new() };
     let update_list = |(key, changes): (ListKey, Vec<ListChange>)| {
@@ -97,27 +132,12 @@ pub fn update_index_with_cache<E: From<IndexError> + Send>(
     let outcomes: Vec<(Option<IndexEdit>, bool)> =
         Vec::from_iter(lists).into_par_iter().map(update_list).collect::<Result<_, E>>()?;
     let degraded_list_count = outcomes.iter().filter(|(_, is_degraded)| *is_degraded).count();
-    let mut edits: Vec<IndexEdit> = outcomes.into_iter().filter_map(|(edit, _)| edit).collect();
-
-    let revision = indexer.get_vocabulary().get_revision();
-    let create_entry = |record: Option<&Record>| OwnedEntry::new(record?, revision);
-    let changes_entry = |change: &&RecordChange| create_entry(change.old_record) != create_entry(change.new_record);
-    let change_count = changes.par_iter().filter(changes_entry).count();
-    if change_count + degraded_list_count > 0
-        && let Some(mut statistics) = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref(), revision)?
-    {
-        statistics.change_count += change_count as u64;
-        statistics.degraded_list_count += degraded_list_count as u64;
-        edits.push(IndexEdit { key: STATISTICS_KEY.to_vec(), value: Some(statistics.encode(revision)) });
-    }
-    edits.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
-    Ok(edits)
+    Ok((outcomes.into_iter().filter_map(|(edit, _)| edit).collect(), degraded_list_count))
 }
 
 fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListChange)> {
-    let revision = indexer.get_vocabulary().get_revision();
-    let list_postings = |record: Option<&Record>, revision: u8| {
-        let mut postings = record.map(|record| indexer.list_postings(record, revision)).unwrap_or_default();
+    let list_postings = |record: Option<&Record>| {
+        let mut postings = record.map(|record| indexer.list_postings(record)).unwrap_or_default();
         if let Some((_, posting)) = postings.first() {
             let posting = OwnedPosting { entry: posting.entry.clone(), relevance: Relevance::default() };
             let page_ids = indexer.create_paged_entry(posting.entry.clone()).map(|entry| entry.list_page_ids());
@@ -125,16 +145,10 @@ fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListC
         }
         postings
     };
-    let [old_postings, new_postings] =
-        [change.old_record, change.new_record].map(|record| list_postings(record, revision));
-    let mut removed = Vec::from_iter(old_postings.iter().filter(|posting| !new_postings.contains(posting)).cloned());
-    if revision == 0 && !removed.is_empty() {
-        // Release 0.3.0 also added inner words to an index of revision 0.
-        let is_extra = |(key, _): &(ListKey, _)| old_postings.iter().all(|(other, _)| other != key);
-        removed.extend(list_postings(change.old_record, 1).into_iter().filter(is_extra));
-    }
+    let [old_postings, new_postings] = [change.old_record, change.new_record].map(list_postings);
+    let removed = old_postings.iter().filter(|posting| !new_postings.contains(posting));
     let inserted = new_postings.iter().filter(|posting| !old_postings.contains(posting)).cloned();
-    let removals = removed.into_iter().map(|(key, posting)| (key, ListChange::Remove(posting)));
+    let removals = removed.map(|(key, posting)| (key.clone(), ListChange::Remove(posting.entry.key.clone())));
     removals.chain(inserted.map(|(key, posting)| (key, ListChange::Insert(posting)))).collect()
 }
 
@@ -150,7 +164,8 @@ fn update_page(
     let mut entries: HashMap<Box<[u8]>, _> = entries.map(|entry| (entry.key.clone(), Arc::new(entry))).collect();
     for change in changes {
         match change {
-            ListChange::Remove(posting) => entries.remove(&posting.entry.key),
+            ListChange::Remove(key) => entries.remove(&key),
+            ListChange::RemoveTextPosting(_) => None,
             ListChange::Insert(posting) => entries.insert(posting.entry.key.clone(), posting.entry),
         };
     }
@@ -176,7 +191,8 @@ fn apply_changes(
     let mut postings: HashMap<&[u8], _> = list.postings.iter().map(|posting| (posting.entry.key, *posting)).collect();
     for change in changes {
         match change {
-            ListChange::Remove(posting) => postings.remove(posting.to_ref().entry.key),
+            ListChange::RemoveTextPosting(key) if !postings.get(&**key).is_some_and(is_text_posting) => None,
+            ListChange::Remove(key) | ListChange::RemoveTextPosting(key) => postings.remove(&**key),
             ListChange::Insert(posting) => postings.insert(posting.to_ref().entry.key, posting.to_ref()),
         };
     }

@@ -51,13 +51,17 @@ impl MemoryIndex {
     pub fn apply_changes(&mut self, changes: &[RecordChange]) -> Vec<IndexEdit> {
         let read_value = |key: &[u8]| Ok::<_, IndexError>(self.values.get(key).cloned());
         let edits = update_index(&self.indexer, changes, read_value).unwrap();
-        for edit in edits.clone() {
+        self.apply_edits(&edits);
+        edits
+    }
+
+    pub fn apply_edits(&mut self, edits: &[IndexEdit]) {
+        for edit in edits.iter().cloned() {
             match edit.value {
                 Some(value) => self.values.insert(edit.key, value),
                 None => self.values.remove(&edit.key),
             };
         }
-        edits
     }
 
     pub fn insert_records(&mut self, records: &[Record]) -> Vec<IndexEdit> {
@@ -72,7 +76,7 @@ impl MemoryIndex {
 
     pub fn needs_rebuild(&self) -> bool {
         let statistics = self.values.get(&STATISTICS_KEY[..]).map(Vec::as_slice);
-        needs_rebuild(statistics, self.indexer.get_vocabulary().get_revision(), INDEX_REVISION).unwrap()
+        needs_rebuild(statistics, self.indexer.get_vocabulary().get_revision()).unwrap()
     }
 
     pub fn run_search(&self, term: &str) -> SearchResults {

@@ -13,7 +13,7 @@ use tpir_placement::{Edit, PlacementError, Reservation};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_record_hash};
 use tpir_protocol::provenance::FieldMask;
 use tpir_protocol::scope::KeyScope;
-use tpir_search::{Indexer, is_searchable};
+use tpir_search::{Indexer, PostingLocations, is_searchable};
 use tpir_store::{Position, View};
 use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, StoredRecord, TableError};
 
@@ -31,7 +31,7 @@ use crate::local_table::{LocalTable, Planners};
 use crate::quota::{Quota, Usage, create_quota_key};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
-use crate::session::{Change, ConditionalEdit, Outcome, Request, RequestClass, RequestQueue, ResolvedAction};
+use crate::session::{Change, ConditionalEdit, Outcome, Request, RequestClass, ResolvedAction, Session};
 use crate::version_plan::{PlanError, PreparedEdits, RecordEdit, RowCache, VersionPlan};
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
@@ -69,6 +69,7 @@ pub struct PlanningBase {
     view: View,
     planners: Planners,
     indexer: Arc<Indexer>,
+    posting_locations: Option<Arc<PostingLocations>>,
     history: Arc<HistoryReader>,
     history_settings: HistorySettings,
     disk_space: DiskSpace,
@@ -118,11 +119,13 @@ struct BatchBuilder<'a> {
 
 impl PlanningBase {
     /// Only the sequencer may call it, between commits. During one, the planners would be rebuilt from every row.
-    pub fn load(table: &LocalTable, head: Position) -> Result<Self> {
+    pub fn load(table: &LocalTable, session: &Session, head: Position) -> Result<Self> {
         let (view, planners) = table.load_planners()?;
         ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
+        let indexer = table.indexers.load_indexer(&view)?;
         Ok(Self {
-            indexer: table.indexers.load_indexer(&view)?,
+            posting_locations: session.posting_locations.load_locations(&view, indexer.get_vocabulary())?,
+            indexer,
             history: table.history.begin_read(&view)?.into(),
             history_settings: table.history.settings,
             disk_space: table.history.measure_disk_space()?,
@@ -132,15 +135,15 @@ impl PlanningBase {
     }
 }
 
-/// Plans the queued interactive requests, and then `bulk`, whose remaining requests return to `queue`.
+/// Plans the queued interactive requests, and then `bulk`, whose remaining requests return to the session's queue.
 pub fn build_batch(
     table: &LocalTable,
     settings: &EditSettings,
-    queue: &RequestQueue,
+    session: &Session,
     head: Position,
     BatchParameters { version, interactive_budget, bulk, mut is_version_required }: BatchParameters,
 ) -> Result<Batch> {
-    let base = PlanningBase::load(table, head)?;
+    let (base, queue) = (PlanningBase::load(table, session, head)?, &session.queue);
     let rows = RowCache::new(&base.view);
     let PreparedBulk { requests: mut bulk_requests, index_cache, .. } = bulk;
     let mut builder = BatchBuilder::new(&base, &rows, settings, version)?;
@@ -237,6 +240,7 @@ impl<'a> BatchBuilder<'a> {
     /// `rows` are those of the view of `base`.
     fn new(base: &'a PlanningBase, rows: &'a RowCache<'a>, settings: &'a EditSettings, version: u64) -> Result<Self> {
         let mut plan = VersionPlan::new(rows, &base.planners, &base.indexer);
+        plan.posting_locations = base.posting_locations.clone();
         plan.keep_manual_width()?;
         Ok(Self {
             view: &base.view,

@@ -92,7 +92,8 @@ impl BulkPreparation {
     async fn start_trial(&mut self, mut bulk: PreparedBulk, head: Position) -> Result<()> {
         let (table, session, settings) = (self.replica.table.clone(), self.session.clone(), self.replica.config.edits);
         let (cache_context, started_at) = (self.read_cache_context()?, Instant::now());
-        let base = spawn_blocking(move || PlanningBase::load(&table, head)).await??;
+        let base_session = session.clone();
+        let base = spawn_blocking(move || PlanningBase::load(&table, &base_session, head)).await??;
         let run_trial = move || {
             let requests = bulk.requests.iter().map(|queued| &queued.request);
             let request_count = plan_trial(&base, &settings, requests, bulk.budget, &bulk.index_cache)?;

@@ -193,7 +193,7 @@ impl Sequencer<'_> {
     async fn publish_batch(&mut self, parameters: BatchParameters) -> Result<()> {
         let (replica, session, head, started_at) =
             (self.replica.clone(), self.session.clone(), self.head, Instant::now());
-        let build = move || build_batch(&replica.table, &replica.config.edits, &session.queue, head, parameters);
+        let build = move || build_batch(&replica.table, &replica.config.edits, &session, head, parameters);
         let Batch { proposal, replies, cost, compressed_list_count } = spawn_blocking(build).await??;
         let planning_time = started_at.elapsed();
         self.replica.metrics.blocking_index_lists.inc_by(compressed_list_count);

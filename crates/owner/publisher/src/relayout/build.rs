@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase};
 use tpir_replication::{Position, run_blocking};
+use tpir_search::INDEX_REVISION;
 use tpir_store::{Draft, StagedTable, Store, View};
 use tpir_table::{MatrixId, TableChange, Transition};
 
@@ -35,7 +36,10 @@ pub async fn build_draft(
 ) -> Result<Option<BuiltDraft>> {
     let builder = &replica.draft_builder;
     let (store, replica, session, job) = (replica.table.store.clone(), replica.clone(), session.clone(), job.clone());
-    let index_revision = choose_index_revision(&replica, &store.get_view()?).await?;
+    ensure!(
+        choose_index_revision(&replica, &store.get_view()?).await? == INDEX_REVISION,
+        "this table's first relayout after the upgrade needs every publisher to be running and upgraded"
+    );
     let stage_table = move |cancellation: &CancellationToken| {
         let tail = Tail::start(&replica.table.store)?;
         // The spill file and the draft each take about the size of the records.
@@ -45,7 +49,7 @@ pub async fn build_draft(
             RequestClass::Bulk,
             added_bytes,
         )?;
-        let table = stage_draft(&replica, &session, &job, tail.get_view(), index_revision, cancellation)?;
+        let table = stage_draft(&replica, &session, &job, tail.get_view(), cancellation)?;
         anyhow::Ok(table.map(|table| (table, tail)))
     };
     let Some((table, tail)) = builder.run_build(stage_table).await? else { return Ok(None) };
@@ -67,7 +71,6 @@ fn stage_draft(
     session: &Session,
     job: &RelayoutJob,
     view: &View,
-    index_revision: u8,
     cancellation: &CancellationToken,
 ) -> Result<Option<StagedTable>> {
     let (manifest, read_count) = (view.get_manifest(), AtomicUsize::new(0));
@@ -82,7 +85,7 @@ fn stage_draft(
     let source = RecordSource { chunk_count, read_chunk: &read_chunk };
     let row_width = choose_row_width(job.request.row_bytes, view)?;
     let plan =
-        TablePlan::new(&source, &read_all_scopes(view)?, index_revision, row_width, &replica.config.data_directory)?;
+        TablePlan::new(&source, &read_all_scopes(view)?, INDEX_REVISION, row_width, &replica.config.data_directory)?;
     let sizes = plan.get_sizes();
     ensure!(
         sizes.records.record_count == manifest.matrices.records.record_count,
@@ -97,7 +100,7 @@ fn stage_draft(
         .relayout
         .update_job(job.layout_id, |job| (job.new_layout, is_automatic) = (Some(figures), job.is_automatic));
     if job.request.dry_run
-        || (is_automatic && !is_worth_switching(job.old_layout, figures) && !is_index_outdated(view, index_revision)?)
+        || (is_automatic && !is_worth_switching(job.old_layout, figures) && !is_index_outdated(view)?)
     {
         return Ok(None);
     }

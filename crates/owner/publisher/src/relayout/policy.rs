@@ -8,6 +8,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutPhase};
 use tpir_replication::run_blocking;
+use tpir_search::INDEX_REVISION;
 use tpir_store::{Store, View};
 use tpir_table::{Dictionary, Geometry, Manifest, MatrixId, MatrixSize, Record, is_user_key};
 
@@ -99,15 +100,16 @@ impl RelayoutPolicy {
                 (self.next_attempt_at, self.retry_delay) = (now, FIRST_RETRY_DELAY);
                 continue;
             }
-            if !is_quiet || now < self.next_attempt_at {
+            if !is_quiet || now < self.next_attempt_at || choose_index_revision(replica, &view).await? != INDEX_REVISION
+            {
                 continue;
             }
             if now >= self.next_waste_check_at && is_wasteful(view.get_manifest()) {
                 return Ok(view);
             }
             if now >= self.next_index_check_at {
-                let (index_view, revision) = (view.clone(), choose_index_revision(replica, &view).await?);
-                if run_blocking(move || is_index_outdated(&index_view, revision)).await? {
+                let index_view = view.clone();
+                if run_blocking(move || is_index_outdated(&index_view)).await? {
                     return Ok(view);
                 }
             }

@@ -12,6 +12,7 @@ use tpir_protocol::replication::SourceStatus;
 
 use super::queue::RequestQueue;
 use super::relayout_slot::RelayoutSlot;
+use crate::posting_locations::PostingLocationCache;
 use crate::raft::{LeaderId, Raft};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,6 +25,7 @@ pub struct Session {
     /// The newest version that a handler has seen acknowledged. Receipts expire, but an acknowledgment does not.
     pub acknowledged_version: AtomicU64,
     pub end_token: CancellationToken,
+    pub posting_locations: PostingLocationCache,
 }
 
 /// Holds the current session, if there is one.
@@ -55,7 +57,15 @@ impl Leadership {
 
     pub fn begin_session(&self, raft: Raft, leader_id: LeaderId, parent_token: &CancellationToken) -> SessionGuard<'_> {
         let ((queue, relayout, acknowledged_version), end_token) = (Default::default(), parent_token.child_token());
-        let session = Arc::new(Session { raft, leader_id, queue, relayout, acknowledged_version, end_token });
+        let session = Arc::new(Session {
+            raft,
+            leader_id,
+            queue,
+            relayout,
+            acknowledged_version,
+            end_token,
+            posting_locations: Default::default(),
+        });
         *self.session.lock() = Some(session.clone());
         self.has_seen_leader.store(true, Ordering::SeqCst);
         SessionGuard { leadership: self, session }

@@ -1,0 +1,110 @@
+# Search: tokens by a closed rule, and an upgrade without the old tokenizer
+
+## Problem
+
+The notation code guessed what a dash, a letter or a dot meant, from lists of blood groups, receptors, scales, labels and
+persons. Each fix moved the edge of a guess, and some pairs needed opposite rules: F885 against F972, F890 against F980, F743 against F883.
+Exactness and order were one grade, so every guess about the order also became a claim of exactness.
+
+## Design
+
+- `boundaries.rs` takes word boundaries from `unicode-segmentation`, and tailors them by classes of characters. `token.rs` attaches
+  signs and units, and `notation.rs` is the closed list of normalisations.
+- `exactness.rs` alone sets the flag, for the first hit. It knows no reading of anything.
+- `matching.rs` and `designations.rs` order the approximate hits. One word list remains there: "positive", "negative", "pos" and "neg".
+  Without it, `her2- cancer` ties between "HER2-positive" and "HER2-negative" in a table without synonyms, which is F48 again. It never
+  makes a hit exact.
+- The lists are still named by runs of letters and digits, the *index words*. Postings carry their titles, so the tokens that a reader compares
+  need not name the lists. That is what lets both releases read both indexes.
+
+| Library for boundaries | Verdict |
+|---|---|
+| `unicode-segmentation` | Chosen. It is the only one that was built. |
+| ICU4X's segmenter | Not built. Its gain is dictionaries for Thai and Chinese, which every phone would download. |
+| The browser's `Intl.Segmenter` | Not built. It costs no download, but its dictionaries differ between browsers and from the publisher's. |
+
+## The upgrade
+
+| Option | Why not |
+|---|---|
+| Raise the format, so that old clients refuse | Safe, but every installed app loses search, and its pins, at a moment that the leader chooses. |
+| Keep the old tokenizer in the publisher | About 800 lines of guesses that must never change. |
+| Rebuild before the first edit | The rebuild must wait for the last publisher, since an old leader cannot maintain the new index. Edits would stop for the whole rolling upgrade. |
+| Remove from a superset of lists, computed from index words | The lists of whole numbers and designations need the old notation code. |
+| **Scan the old index once in each term** | Chosen. |
+
+The scan maps each record to its lists (`writer/outdated_index.rs`). At 2M titles it took 31 CPU-seconds, 8 s on four cores of a loaded host,
+during which edits wait. An old leader can return and removes postings by tokenising again, so the new leader adds only postings that every revision
+has, and removes a record's text postings when its value changes. The cache belongs to the leader's session, because another leader adds postings.
+The cost is that no relayout is possible until every publisher is upgraded.
+
+`reproductions/checkers/search_index_upgrade.py` ran with the real 2dfb180: 823 searches by clients of both releases beside 198 edits, through two
+changes of the leader's release and the rebuild. None was wrong or refused. The reader of 2dfb180 scores the same on the new index as on its own
+(development 76 and 59, tuning 150 and 107).
+
+## Choice of lists
+
+The test is 600 sentences: twelve model-written templates, such as "is there anything my husband should avoid eating because of his …", with random
+subjects of the guides. It was also used for tuning. Scores are development / tuning / sentences.
+
+| Variant | Guides | Among 2M generated records |
+|---|---|---|
+| 2dfb180, where the longer key wins a tie | 76 / 150 / 474 | 59 / 107 / 297 |
+| No tie-break | 76 / 150 / 467 | 59 / 106 / 283 |
+| From three words, 0.6 for a word that no title has | 76 / 148 / 558 | 59 / 105 / 283 |
+| Also for unknown words and their distant corrections | 76 / 148 / 592 | 59 / 105 / 318 |
+| Also 0.1 for each doubling of a word's share in titles | 76 / 148 / 592 | 60 / 106 / 392 |
+| The same with 0.2, from four words | 76 / 148 / 592 | 58 / 105 / 375 |
+| 0.1, from five words | 76 / 150 / 592 | 59 / 106 / 392 |
+| **And ties go to the word in more titles** | 76 / 150 / 593 | 59 / 107 / 392 |
+
+A wrong guess: the tie-break by length was the cause. On these sentences it even helped a little. The cause was that a rare word of the texts
+("husband", "appointment") outranked the subject. A third of the sentences still miss among 2M records, where only two lookups are free.
+
+F628 needed no lookup. A title of two words is now also in the title lists of its joined form and of its second word's first three letters,
+which the search fetches anyway. The index did not grow measurably (156.6 and 156.5 MB), and development rose to 60. `kidney st`, with two letters, still misses.
+
+The held-out set was run once, after all tuning: 206 of 220 on the guides and 173 among 2M, both as before. Recall for one to three title words is unchanged.
+The evaluation of the guides takes about 10% more CPU time.
+
+## What the rule costs
+
+These searches listed the first title first by a guess. The second title now has every typed token, so it is exact and comes first.
+
+| Bug | Term | Titles |
+|---|---|---|
+| F702 | `白介素6检测`, `布洛芬 6个月~2岁` | `白介素-6检测`, `白介素-2检测 6岁儿童` |
+| F890 | `Ct值35` | `核酸Ct值-35的意义`, `核酸Ct值30 隔离35天` |
+| F741 | `布洛芬-200mg` | `布洛芬200mg`, `布洛芬伪麻黄碱-200mg` |
+
+Preferring the number beside the same word would restore them, but would also list `保存70度` before an exact `保存温度-70度`. For F743,
+`I am a rhesus negative mother` lists the guide for group A first, as approximate. F978's term stays approximate, because it has a detached sign.
+
+## Old test → new test
+
+Paths are in `crates/core/search/tests`. A test that is not listed is unchanged. "Flag" means that the term and the expected first hit are
+unchanged, and that the test now requires `is_approximate`.
+
+| Old | New |
+|---|---|
+| notation: `signs_match_in_every_notation` | `sign_is_exact_only_if_attached_and_first_in_every_notation`: flag for named and detached signs |
+| `numbers_match_in_every_notation` | `other_numeral_is_first_and_approximate`: flag |
+| `whole_title_with_a_respelled_number_…`, `words_inside_words_match` (codes), `minus_sign_after_a_script_…`, `only_a_spaced_dash_…`, `spaced_plus_…`, `positive_word_of_another_…`, `spaced_dash_does_not_…` (both), `blood_group_with_a_numeral_…`, `minus_sign_of_a_score_…`, `numeral_without_a_label_…` | Same names: flag |
+| `dash_before_a_number_selects_…` | Same name: flag for spaced dashes, and all six dashes in every script |
+| `possible_article_before_rh_…`, `blood_group_has_the_sign_…` | Same names: flag, and one more case each |
+| `number_list_does_not_prefer_a_longer_schedule` | Same name: flag for `0,3,7` |
+| `number_after_zero_in_a_list_is_no_decimal` | Same name: exact only with the same separator. `day 3` no longer competes with "3 doses" for `0,3,7` without spaces |
+| `hyphen_after_a_name_that_ends_like_a_score_is_no_minus` | `dash_between_a_name_and_a_number_is_a_sign_that_must_be_typed`: **the order changed**, as above |
+| `hyphen_of_a_name_or_a_range_is_no_sign` | That test for `白介素` and `6个月`, and `range_or_list_in_another_notation_is_first_and_approximate`. The Hebrew rival lost its dash, with which both titles are exact |
+| `typed_dash_does_not_prefer_a_title_with_other_words` | Same name: flag. **The order of the Chinese case changed** |
+| `article_or_conjunction_before_rh_is_no_blood_group` | Same name: flag. **"a rhesus negative mother" requires both titles and the flag, not an order** |
+| literal_matches: `DIFFERENT_TITLES` | Split into it and `RESPELLED_TITLES`: flag. The rival of `heparin 5500` is `5.50`, since `5,500` and `5.500` now tie, and the title of one `b6 100` case is `B 6, 100`, since `6 100` is one token |
+| `other_notation_is_an_exact_match` | `other_notation_is_exact_only_after_a_listed_normalisation`: flag for codes |
+| `another_roman_numeral_…`, `word_in_the_text_precedes_…`, `keywords_keep_their_signs_…`, `stop_word_with_a_meaning_is_found` | Same names: flag. rules: `synonym_makes_a_named_sign_exact` has the exact forms |
+| phrases: `number_matches_its_separate_words_only_in_an_earlier_revision` | `number_of_a_phrase_keeps_its_separators_…`. A pin with `24/7` in an index of 0.3.0 now waits for the rebuild |
+| pair_pages: `very_large_table_fetches_the_subject_…` | Same name: the subject has more titles in place of a longer word, and one subject is the shorter word |
+| upgrade: `older_index_is_searched_without_a_false_claim` | Same name: also revision 5, and never exhaustive |
+| `older_index_accepts_edits_and_asks_for_a_rebuild`, `inner_words_that_release_0_3_0_added_…` | `deletion_leaves_no_posting_in_an_older_index`, `deletion_leaves_no_entry_in_the_pair_pages_…` |
+| `index_of_revision_3_is_built_and_edited_…`, `index_of_revision_0_gets_no_posting_…`, `signs_of_revision_5_are_written_…` | `older_index_gets_no_posting_that_its_release_cannot_remove`, `new_value_removes_only_…`, `new_index_has_each_record_in_the_lists_of_revision_5`. No code builds an old revision any more |
+| `capital_ve_finds_its_title_and_pin_in_revision_4`, `pin_of_revision_3_with_a_negative_dose_…` | `signs_numbers_and_pins_of_revision_5_are_found`. Revision 4 was never released |
+| publisher: `revision_stays_until_every_replica_reports_the_new_one` | Same name: the early relayout is refused, and searches are checked after edits and after a rebuild under edits |
