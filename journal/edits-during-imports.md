@@ -44,3 +44,50 @@ I expected a version to shrink with its number of titles. A sixteenth of the tit
 nearly every part changes the pair pages of common words. A fixed limit, which is what removing the exemption of small
 tables amounts to, thus multiplies an import's work and gains little. The limit is now inversely proportional to the
 table's size, down to 200 changed titles from 100,000 records.
+Commit `e5826760` has the fixed limit.
+
+With the smaller parts, the p99 was still 3.2 to 3.7 s on a quiet host, in a cluster that earlier imports had left with an
+outdated index. By reading, such an import changes too few rows a second to count as one, so an automatic relayout starts
+during it, and the switch pauses edits while it applies the tail. An import's requests now postpone an automatic relayout
+whatever their rate. The later runs used fresh clusters, so they do not isolate that change.
+
+## Results
+
+Release builds on a 32-vCPU host that ran only these clusters, each with all 17 processes on the stated cores, and text
+records of 1 KB. The builds alternated, and each cell has all three runs. Waiting for the host's CPUs took 0.1 to 1.4% of
+the CPU time. With 5 to 450 edits in a run, the p99 is at or near the maximum. `old` is the parent of `59ed37d6`.
+
+| Records, cores | Bulk work | Old p99, s | New p99, s | Old duration, s | New duration, s |
+|---|---|---|---|---|---|
+| 50,000, 16 | Import of 10,000 changed titles | 4.57, 3.80, 3.74 | 1.22, 0.95, 0.88 | 8.8, 6.7, 7.0 | 37.1, 32.3, 31.1 |
+| 50,000, 16 | The same from an editor with the parts of 0.3.1 | The same | 1.50, 1.47, 1.35 | The same | 7.6, 8.0, 7.2 |
+| 500,000, 16 | Import of 2,000 changed titles | 2.88, 2.11, 2.18 | 0.74, 0.61, 0.68 | 10.4, 8.7, 8.3 | 13.5, 12.4, 12.3 |
+| 500,000, 16 | Its revert | 4.71, 3.65, 3.65 | 0.88, 0.77, 0.76 | 5.1, 3.9, 3.9 | 12.4, 11.8, 11.6 |
+
+The second row is the trial's gain by itself, and it costs the import little. The smaller parts gain the last 0.4 s, and
+make this import four times as long.
+
+The following runs preceded the change to automatic relayouts, and the builds shared one cluster, with the new one second.
+
+| Records, cores | Bulk work | Old p99, s | New p99, s | Old duration, s | New duration, s |
+|---|---|---|---|---|---|
+| 2,000, 6 | Import of 400 changed titles | 0.64, 0.26, 0.29 | 0.61, 0.21, 0.24 | 1.1, 0.5, 0.5 | 1.0, 0.5, 0.6 |
+| 2,000, 6 | The worst of revert, additions, deletions and one request | 0.62, 0.33, 0.42 | 0.47, 0.33, 0.34 | Up to 0.7 | Up to 0.8 |
+| 50,000, 14 | Import of 10,000 changed titles | 4.89, 4.31, 4.73 | 3.29, 3.23, 3.65 | 8.8, 7.3, 7.7 | 53.9, 48.4, 47.3 |
+| 50,000, 14 | Its revert | 2.60, 2.25, 2.59 | 1.11, 1.01, 0.92 | 13.5, 11.4, 12.8 | 44.6, 42.3, 36.1 |
+| 50,000, 14 | 9,000 new records | 5.95, 4.72, 5.80 | 1.39, 1.34, 1.52 | 10.7, 8.9, 10.2 | 28.3, 26.3, 26.5 |
+| 50,000, 14 | Their deletion | 3.81, 3.10, 3.57 | 1.15, 1.08, 1.19 | 7.6, 6.0, 7.2 | 21.2, 20.2, 19.9 |
+| 50,000, 14 | One request of 10,000 changed titles | 6.04, 3.58, 5.31 | 2.52, 2.49, 2.56 | 6.5, 4.0, 5.7 | 6.0, 5.8, 5.9 |
+| 50,000, 6 | 1,000 values of 24 KB | 1.27, 0.53, 0.54 | 0.94, 0.47, 0.44 | 12.4, 8.9, 10.4 | 15.4, 10.7, 12.7 |
+| 50,000, 6 | Changed titles from an editor with the parts of 0.3.1 | Not run | 3.29, 2.35, 2.39 | Not run | 24.7, 19.3, 21.9 |
+
+At 500,000 records, the request of 10,000 titles was not acknowledged, presumably because it exceeds the limit on index
+rows, and that ended those runs.
+
+## Left as it is
+
+The target is missed for one large request, for the 0.3.1 editor, and narrowly for additions and deletions at 50,000
+records. What remains is the second plan and the application of one version by every node, both in proportion to its
+bytes. The second plan could reuse the trial's rows, and a lower compression level for rewritten lists would shorten
+trials. A relayout's switch still pauses edits while it applies its tail. A restore uses the import's parts, and was not
+measured.
