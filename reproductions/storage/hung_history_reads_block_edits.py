@@ -73,6 +73,9 @@ def run_hung_reads(cluster: Cluster) -> Verdict:
     client = EditClient(cluster, timeout_seconds=1)
     for _ in range(READ_PERMIT_COUNT - IS_CONTROL):
         status, reply = client.send_request(cluster.publishers.index(leader), "/v1/history", {"key": "dose"})
+        # The reads take as long as the disk monitor's timeout, so the last ones may follow the handover.
+        if status == 503 and cluster.read_metric(leader, "tpir_publisher_disk_stalled"):
+            break
         require_condition(status == NO_REPLY, f"the read of the history did not time out: {status} {reply}")
     time.sleep(20)
     version = cluster.try_put_record("other", "value", timeout_seconds=40)
