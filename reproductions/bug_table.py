@@ -105,10 +105,10 @@ def list_entry_errors(bug: Bug) -> list[str]:
 def list_unlisted_scripts(bugs: list[Bug]) -> list[str]:
     """Returns the files that are neither in an entry nor imported by a file of their directory."""
     listed_paths = {script.split()[0] for bug in bugs for script in bug.scripts + bug.fixed_scripts}
-    sources = {path: path.read_text() for pattern in ("*/*.py", "*/*.mjs") for path in sorted(ROOT.glob(pattern))}
+    sources = {path: path.read_text() for path in sorted(ROOT.glob("*/*.py"))}
 
     def is_imported(path: Path) -> bool:
-        pattern = re.compile(rf'(from|import) ("\./)?{path.stem}\b')
+        pattern = re.compile(rf"(from|import) {path.stem}\b")
         return any(pattern.search(source) for other, source in sources.items() if other.parent == path.parent)
 
     scripts = (path for path in sources if path.parent.name not in SHARED_DIRECTORIES and not is_imported(path))

@@ -22,7 +22,6 @@ from pathlib import Path
 from bug_table import ROOT, Bug, load_bugs
 from fixture.scenario import SKIP_EXIT_CODE
 
-INTERPRETERS = {".py": [sys.executable, "-B"], ".mjs": ["node"]}
 PASSES, SHOWS, BROKEN, SKIPPED = "passes", "shows", "broken", "skipped"
 FAILED = "FAILED"
 TIMEOUT_SECONDS = 1500
@@ -132,9 +131,9 @@ def run_script(script: str, job: Job, log_path: Path) -> str:
     """Runs `script`, a path with optional arguments, and returns its outcome."""
     relative_path, *arguments = script.split()
     path = ROOT / relative_path
-    command = [*job.command_prefix, *INTERPRETERS[path.suffix], str(path), *arguments]
+    command = [*job.command_prefix, sys.executable, "-B", str(path), *arguments]
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory, log_path.open("w") as log:
-        environment = {"CARGO_NET_OFFLINE": "true", "TPIR_CHECKOUT": str(ROOT.parent), **os.environ}
+        environment = {"CARGO_NET_OFFLINE": "true", **os.environ}
         environment |= {"BASE_PORT": str(job.base_port), "TMPDIR": directory, "PYTHONDONTWRITEBYTECODE": "1"}
         environment["PYTHONPATH"] = str(ROOT)
         with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log) as process:

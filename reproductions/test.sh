@@ -13,13 +13,8 @@ lint_sources() (
   cd reproductions
   ruff format --no-cache --check
   ruff check --no-cache
-  cache_directory=$CARGO_TARGET_DIR/mypy
-  mypy --cache-dir "$cache_directory" --strict bug_table.py run.py fixture
-  # Directories have modules of the same name.
-  for directory in */; do
-    [[ $directory != fixture/ ]] || continue
-    ! compgen -G "$directory*.py" >/dev/null || mypy --cache-dir "$cache_directory" "$directory"
-  done
+  mypy --cache-dir "$CARGO_TARGET_DIR/mypy" --strict bug_table.py run.py fixture
+  mypy --cache-dir "$CARGO_TARGET_DIR/mypy" ./*/*.py
   ../web/node_modules/.bin/biome check --error-on-warnings
   ../web/node_modules/.bin/tsc
   python -m unittest --quiet test_runner

@@ -241,7 +241,7 @@ class OwnerRun(Run):
 def run_procedures(deployment: Deployment) -> Verdict:
     enter_network_namespace()
     if "upgrade" in ARGUMENTS:
-        deployment.binary = require_variable("PREVIOUS_TPIR")
+        deployment.binary = require_variable("TPIR_0_3_1")
     deployment.create_files(5)
     deployment.start_and_wait()
     run, deadline = OwnerRun(deployment, int(ARGUMENTS[0])), time.monotonic() + int(ARGUMENTS[1])

@@ -1,7 +1,7 @@
 """Runs the runbook's procedures in random order, under edits and crashes, and checks the record of the clients' requests.
 
 Usage: random_procedures.py SEED DURATION_SECONDS [PROCEDURE ...]. If the first procedure is `upgrade`, the deployment starts
-with $PREVIOUS_TPIR. --control injects no crash.
+with $TPIR_0_3_1. --control injects no crash.
 """
 
 import base64
@@ -287,7 +287,7 @@ class Run:
 
 def run_procedures(deployment: Deployment) -> Verdict:
     if "upgrade" in ARGUMENTS:
-        deployment.binary = require_variable("PREVIOUS_TPIR")
+        deployment.binary = require_variable("TPIR_0_3_1")
     deployment.create_files(5)
     deployment.start_and_wait()
     run, deadline = Run(deployment, int(ARGUMENTS[0])), time.monotonic() + int(ARGUMENTS[1])

@@ -18,7 +18,9 @@ import time
 from pathlib import Path
 from subprocess import PIPE
 
-from client_test_support import IS_CONTROL, TPIR, extract_python_package, generate_edits, run_main, start_cluster
+from fixture.cluster import Cluster, run_scenario
+from fixture.edit_api import generate_edits
+from fixture.scenario import IS_CONTROL, TPIR, Verdict, extract_bindings
 
 MAX_START_COUNT = 300
 
@@ -65,10 +67,12 @@ def run_get(config_path: Path) -> str:
     return report.get("code", report["status"])
 
 
-def check_behavior() -> tuple[bool, str]:
-    with start_cluster("--synthetic", "100x100") as cluster, generate_edits(cluster, 8.3):
+def check_behavior(cluster: Cluster) -> Verdict:
+    cluster.create_local("--synthetic", "100x100")
+    cluster.start_and_wait()
+    with generate_edits(cluster, 8.3):
         config_path = cluster.write_client_config("reader")
-        environment = {**os.environ, "PYTHONPATH": extract_python_package(cluster.directory / "python")}
+        environment = {**os.environ, "PYTHONPATH": str(extract_bindings(cluster.root_directory / "wheel"))}
         command = [sys.executable, "-c", APPLICATION_SOURCE, str(config_path), str(IS_CONTROL)]
         for start_count in range(1, MAX_START_COUNT + 1):
             with subprocess.Popen(command, env=environment, text=True, stdin=PIPE, stdout=PIPE) as parent:
@@ -87,4 +91,4 @@ def check_behavior() -> tuple[bool, str]:
     raise AssertionError("the last start returns a verdict")
 
 
-run_main(check_behavior)
+run_scenario(check_behavior, Cluster())

@@ -11,11 +11,14 @@ import sys
 import time
 from collections import Counter
 
-from client_test_support import IS_CONTROL, build_node_command, generate_edits, run_main, start_cluster
+from fixture.cluster import Cluster, run_scenario
+from fixture.edit_api import generate_edits
+from fixture.scenario import CHECKOUT, IS_CONTROL, Verdict
 
 LOOKUPS_PER_SECOND, PERIOD_SECONDS, THROTTLED_PERIOD_COUNT, PERIOD_COUNT = 100, 15, 5, 7
 RUNNING_SECONDS, STOPPED_SECONDS = (0.003, 0.097) if "--three-percent" in sys.argv else (0.01, 0.09)
 READER_SOURCE = """
+const [moduleUrl, ...parameters] = process.argv.slice(1), { createClient, loadConfig } = await import(moduleUrl);
 const client = await createClient(await loadConfig(parameters[0])), [rate, count] = parameters.slice(1).map(Number);
 await client.get("key-1");
 console.log("ready");
@@ -29,11 +32,20 @@ process.stdout.write(JSON.stringify(await Promise.all(codes)), () => process.exi
 """
 
 
-def check_behavior() -> tuple[bool, str]:
+def check_behavior(cluster: Cluster) -> Verdict:
     period_length = LOOKUPS_PER_SECOND * PERIOD_SECONDS
-    with start_cluster("--synthetic", "100x100") as cluster, generate_edits(cluster, 8.3):
-        arguments = (cluster.client_config, LOOKUPS_PER_SECOND, period_length * PERIOD_COUNT)
-        reader = subprocess.Popen(build_node_command(READER_SOURCE, *arguments), stdout=subprocess.PIPE)
+    cluster.create_local("--synthetic", "100x100")
+    cluster.start_and_wait()
+    with generate_edits(cluster, 8.3):
+        arguments = (
+            (CHECKOUT / "web/lib/node.js").as_uri(),
+            cluster.client_config,
+            LOOKUPS_PER_SECOND,
+            period_length * PERIOD_COUNT,
+        )
+        reader = subprocess.Popen(
+            ["node", "--input-type=module", "--eval", READER_SOURCE, "--", *map(str, arguments)], stdout=subprocess.PIPE
+        )
         try:
             assert reader.stdout and reader.stdout.readline() == b"ready\n"
             end_time = time.monotonic() + THROTTLED_PERIOD_COUNT * PERIOD_SECONDS
@@ -53,4 +65,4 @@ def check_behavior() -> tuple[bool, str]:
     return has_collapsed or counts[-1]["timed_out"] > 0, f"outcomes by period: {[dict(period) for period in counts]}"
 
 
-run_main(check_behavior)
+run_scenario(check_behavior, Cluster())

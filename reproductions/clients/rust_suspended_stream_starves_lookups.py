@@ -11,9 +11,12 @@ The control spawns each lookup as a task. The first run compiles the client; set
 """
 
 import subprocess
-import tempfile
 
-from client_test_support import IS_CONTROL, TcpProxy, build_rust_program, generate_edits, run_main, start_cluster
+from fixture.cluster import Cluster, run_scenario
+from fixture.edit_api import generate_edits
+from fixture.network_faults import delay_readers, hide_endpoints
+from fixture.programs import build_rust_program
+from fixture.scenario import IS_CONTROL, Verdict
 
 PROGRAM_SOURCE = r"""
 use std::time::Instant;
@@ -47,16 +50,16 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 """
 
 
-def check_behavior():
-    with tempfile.TemporaryDirectory() as directory:
-        program_path = build_rust_program("unordered-reader", PROGRAM_SOURCE, directory)
-        with start_cluster("--synthetic", "2000x256", advertises_endpoints=False) as cluster:
-            proxy = TcpProxy(cluster, one_way_delay_seconds=0.02)
-            config_path = cluster.write_client_config("reader", proxy.replacements)
-            command = [program_path, config_path, "spawn" if IS_CONTROL else "inline"]
-            with generate_edits(cluster, 8):
-                output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=300).stdout
+def check_behavior(cluster: Cluster) -> Verdict:
+    program_path = build_rust_program("unordered-reader", PROGRAM_SOURCE, cluster.root_directory / "program")
+    cluster.create_local("--synthetic", "2000x256")
+    hide_endpoints(cluster)
+    cluster.start_and_wait()
+    config_path = cluster.write_client_config("reader", replacements=delay_readers(cluster, 0.04))
+    command = [str(program_path), str(config_path), "spawn" if IS_CONTROL else "inline"]
+    with generate_edits(cluster, 8):
+        output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=300).stdout
     return "refused" in output, output.strip()
 
 
-run_main(check_behavior)
+run_scenario(check_behavior, Cluster())

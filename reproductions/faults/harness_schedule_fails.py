@@ -1,4 +1,4 @@
-"""B5, C19 (F501, F502, F812): one episode of the fault campaign misses its limits.
+"""B5, C19 (F812): one episode of the fault campaign misses its limits.
 
 Usage: harness_schedule_fails.py overload | false-advice | many-liars.
 Needs release builds and eight idle cores (`--cores-per-job 8`).
@@ -8,7 +8,8 @@ With `--control`, only the publishers of the same cluster have faults.
 import subprocess
 import sys
 
-from tpir_cluster import TPIR, TPIR_HARNESS, require_condition, run_scenario
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, TPIR, TPIR_HARNESS, Verdict, require_condition
 
 # The arguments of `tpir-harness run`, and a part of the line that shows the bug.
 EPISODES = {
@@ -18,9 +19,9 @@ EPISODES = {
 }
 
 
-def run_episode(is_control: bool) -> tuple[bool, str]:
+def run_episode(_: Cluster) -> Verdict:
     arguments, failure_text = EPISODES[sys.argv[1]]
-    if is_control:
+    if IS_CONTROL:
         arguments = [*arguments[:2], "--scenarios", "publisher-faults"]
     result = subprocess.run([TPIR_HARNESS, "run", "--tpir", TPIR, *arguments], capture_output=True, text=True)
     failure_lines = [line.strip() for line in result.stdout.splitlines() if failure_text in line]
@@ -28,4 +29,4 @@ def run_episode(is_control: bool) -> tuple[bool, str]:
     return bool(failure_lines), failure_lines[0] if failure_lines else "the schedule passed"
 
 
-run_scenario(run_episode)
+run_scenario(run_episode, Cluster())

@@ -10,86 +10,60 @@ import os
 import subprocess
 import time
 
-from tpir_cluster import BASE_PORT, TPIR, Cluster, enter_network_namespace, require_condition, run_scenario
+from fixture.cluster import OPERATOR_IDS, Cluster, run_scenario
+from fixture.network_faults import LIAR_BASE_PORT, enter_network_namespace, replace_rules, start_liars
+from fixture.scenario import IS_CONTROL, TPIR, Verdict, require_commands, require_condition
 
 LOOKUP_RATE = int(os.environ.get("LOOKUP_RATE", "500"))
+# Only the connections of this group are redirected to the liars.
+GENERATOR_GROUP_ID = 6000
 LIE_START_S, LIE_END_S, DURATION_S = 4, 12, 22
 
 
-def find_field(report, name):
-    nested_values = (find_field(value, name) for value in report.values() if isinstance(value, dict))
-    return report[name] if name in report else next((value for value in nested_values if value is not None), None)
-
-
-def check_lookups(is_control):
+def check_lookups(cluster: Cluster) -> Verdict:
     enter_network_namespace()
-    with Cluster([{"key": f"key-{index}", "value": os.urandom(700).hex()} for index in range(150_000)]) as cluster:
-        cluster.start_nodes(timeout_s=120)
-        liar_process, _ = cluster.start_liars(range(1, 8), "single-bit", BASE_PORT + 200)
-        started_s = int(time.time()) + 6
-        # The generator's connections are marked by its group id, so that only they are redirected.
-        bench_process = subprocess.Popen(
-            [
-                TPIR,
-                "bench",
-                "--config",
-                cluster.client_config,
-                "--editor-config",
-                cluster.editor_config,
-                "--rate",
-                str(LOOKUP_RATE),
-                "--warmup",
-                "0",
-                "--duration",
-                str(DURATION_S),
-                "--start-at",
-                str(started_s),
-                "--max-keys",
-                "1000",
-                "--insert-share",
-                "1",
-                "--edits-per-hour",
-                "400000",
-                "--threads",
-                "4",
-                "--available",
-                f"{LIE_END_S + 0.2}..{DURATION_S}",
-                "--lookup-timeout",
-                "30",
-                "--timeline",
-                "1",
-                "--json",
-            ],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            group=6000,
+    require_commands("nft")
+    records = ({"key": f"key-{index}", "value": os.urandom(700).hex()} for index in range(150_000))
+    cluster.create_local("--import", cluster.write_records(records), "--scan-threads", 1)
+    for name in cluster.list_nodes():
+        cluster.environments[name]["TOKIO_WORKER_THREADS"] = "2"
+    cluster.start_and_wait(timeout_seconds=120)
+    liar_process = start_liars(cluster, OPERATOR_IDS, "single-bit")
+    started_s = int(time.time()) + 6
+    config_path = cluster.write_client_config("no-floor", has_floor=False)
+    options = (
+        f"--rate {LOOKUP_RATE} --warmup 0 --duration {DURATION_S} --start-at {started_s} --max-keys 1000 --insert-share 1 "
+        f"--edits-per-hour 400000 --threads 4 --available {LIE_END_S + 0.2}..{DURATION_S} --lookup-timeout 30 --json"
+    )
+    command = [
+        TPIR,
+        "bench",
+        "--config",
+        str(config_path),
+        "--editor-config",
+        str(cluster.editor_config),
+        *options.split(),
+    ]
+    bench_process = subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, group=GENERATOR_GROUP_ID
+    )
+    cluster.helper_processes.append(bench_process)
+    time.sleep(started_s + LIE_START_S - time.time())
+    matches = [f"meta skgid {GENERATOR_GROUP_ID} tcp dport {cluster.get_port(name)}" for name in cluster.scan_servers]
+    if not IS_CONTROL:
+        pairs = zip(matches, OPERATOR_IDS, strict=True)
+        replace_rules(
+            "lies", "nat", (f"{match} redirect to :{LIAR_BASE_PORT + operator_id}" for match, operator_id in pairs)
         )
-        cluster.helper_processes.append(bench_process)
-        time.sleep(started_s + LIE_START_S - time.time())
-        if not is_control:
-            redirects = "\n".join(
-                f"meta skgid 6000 tcp dport {node.port} redirect to :{BASE_PORT + 199 + node.operator}"
-                for node in cluster.scan_servers
-            )
-            ports = ",".join(str(node.port) for node in cluster.scan_servers)
-            rules = (
-                f"table ip lies {{\nchain redirect_connections {{\ntype nat hook output priority -100;\n{redirects}\n}}\n"
-                f"chain reset_connections {{\ntype filter hook output priority 0;\nmeta skgid 6000 tcp dport {{ {ports} }} reject with tcp reset\n}}\n}}"
-            )
-            subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-        time.sleep(started_s + LIE_END_S - time.time())
-        if not is_control:
-            subprocess.run(
-                ["nft", "flush chain ip lies redirect_connections; flush chain ip lies reset_connections"], check=True
-            )
-        liar_process.kill()
-        output = bench_process.communicate(timeout=120)[0]
-        require_condition(output.startswith(b"{"), "tpir bench printed no report")
-        report = json.loads(output)
-        if os.environ.get("PRINT_REPORT"):
-            print(json.dumps(report)[:6000])
-        refusal_count = find_field(report, "refused_while_available")
-        return refusal_count > 0, f"{refusal_count} lookups that started after the lie had ended were refused"
+        replace_rules("resets", "filter", (f"{match} reject with tcp reset" for match in matches))
+    time.sleep(started_s + LIE_END_S - time.time())
+    replace_rules("resets", "filter", [])
+    replace_rules("lies", "nat", [])
+    liar_process.kill()
+    output = bench_process.communicate(timeout=120)[0]
+    require_condition(output.startswith(b"{"), "tpir bench printed no report")
+    refusal_count = json.loads(output)["refused_while_available"]
+    return refusal_count > 0, f"{refusal_count} lookups that started after the lie had ended were refused"
 
 
-run_scenario(check_lookups)
+run_scenario(check_lookups, Cluster())

@@ -19,7 +19,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from tpir_cluster import TPIR, Cluster, create_records, require_condition, run_scenario
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, TPIR, Verdict, require_condition
 
 LOOKUP_COUNT = 200
 REPLICA_COUNT = 5 if "--five-replicas" in sys.argv else 3 if "--three-replicas" in sys.argv else 2
@@ -34,31 +35,28 @@ def reset_connections(listener: socket.socket) -> None:
             connection.recv(1, socket.MSG_PEEK)
 
 
-def check_lookups(is_control: bool) -> tuple[bool, str]:
-    with Cluster(create_records(), replica_count=REPLICA_COUNT) as cluster:
-        live_servers = [node for node in cluster.scan_servers if node.replica_index == 0][:LIVE_OPERATOR_COUNT]
-        stopped_nodes = [node for node in cluster.scan_servers if node not in live_servers]
-        running_nodes = [node for node in cluster.nodes if node not in stopped_nodes]
-        cluster.start_nodes(running_nodes)
-        for node in running_nodes:
-            resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES))
-        for node in [] if is_control else stopped_nodes:
-            listener = socket.create_server(("127.0.0.1", node.port))
-            threading.Thread(target=reset_connections, args=(listener,), daemon=True).start()
-        command = [os.environ.get("READER", TPIR), "get", "key-1", "--config", cluster.directory / "client.toml"]
-        with ThreadPoolExecutor(4) as executor:
-            results = executor.map(
-                lambda _: subprocess.run(command, capture_output=True, text=True), range(LOOKUP_COUNT)
-            )
-            errors = Counter(result.stderr.strip().split(";")[0] for result in results if result.returncode != 0)
-        require_condition(all(node.is_ready() for node in running_nodes), "a running node is not ready")
-        refusal_count = sum(
-            count for error, count in errors.items() if "overloaded" in error or "fewer than five" in error
-        )
-        return (
-            refusal_count > 0,
-            f"{refusal_count} of {LOOKUP_COUNT} lookups refused: {errors.most_common(2)}",
-        )
+def check_lookups(cluster: Cluster) -> Verdict:
+    records = ({"key": f"key-{index}", "value": f"value {index}", "title": f"Guide {index}"} for index in range(500))
+    cluster.create_local("--import", cluster.write_records(records), "--replicas", REPLICA_COUNT, "--scan-threads", 1)
+    live_servers = [node for node in cluster.scan_servers if "-r0-" in node][:LIVE_OPERATOR_COUNT]
+    stopped_nodes = [node for node in cluster.scan_servers if node not in live_servers]
+    running_nodes = [node for node in cluster.list_nodes() if node not in stopped_nodes]
+    cluster.start_and_wait(*running_nodes)
+    for node in running_nodes:
+        resource.prlimit(cluster.processes[node].pid, resource.RLIMIT_DATA, (MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES))
+    for node in [] if IS_CONTROL else stopped_nodes:
+        listener = socket.create_server(("127.0.0.1", cluster.get_port(node)))
+        threading.Thread(target=reset_connections, args=(listener,), daemon=True).start()
+    command = [os.environ.get("READER", TPIR), "get", "key-1", "--config", str(cluster.client_config)]
+    with ThreadPoolExecutor(4) as executor:
+        results = executor.map(lambda _: subprocess.run(command, capture_output=True, text=True), range(LOOKUP_COUNT))
+        errors = Counter(result.stderr.strip().split(";")[0] for result in results if result.returncode != 0)
+    require_condition(all(cluster.is_ready(node) for node in running_nodes), "a running node is not ready")
+    refusal_count = sum(count for error, count in errors.items() if "overloaded" in error or "fewer than five" in error)
+    return (
+        refusal_count > 0,
+        f"{refusal_count} of {LOOKUP_COUNT} lookups refused: {errors.most_common(2)}",
+    )
 
 
-run_scenario(check_lookups)
+run_scenario(check_lookups, Cluster())

@@ -11,45 +11,45 @@ import itertools
 import os
 import time
 
-from file_faults import preload_fault_library, set_fault
-from slow_disk_load import EDITS_PER_SECOND, read_version
-from storage_cluster import Cluster, EditClient, require_condition, run_scenario, wait_until
+from fixture.cluster import Cluster, run_scenario
+from fixture.disk_faults import preload_library, set_fault
+from fixture.edit_api import EditClient
+from fixture.scenario import IS_CONTROL, Verdict, require_condition
 
-LOAD_SECONDS, MAX_PAUSE_SECONDS = 60, 4
+EDITS_PER_SECOND, LOAD_SECONDS, MAX_PAUSE_SECONDS = 8.33, 60, 4
 
 
-def run_large_versions(is_control: bool) -> tuple[bool, str]:
-    with Cluster(("--synthetic", "10x200", "--max-value-bytes", str(1 << 20))) as cluster:
-        preload_fault_library(cluster, cluster.publishers)
-        cluster.start_nodes(*cluster.publishers, *cluster.mirrors)
-        cluster.wait_until_ready(*cluster.publishers, *cluster.mirrors)
-        leader = require_condition(wait_until(cluster.find_leader, 30), "no replica leads")
-        slow_follower, fast_follower = (name for name in cluster.publishers if name != leader)
-        client, indices, times = EditClient(cluster), itertools.count(), []
+def run_large_versions(cluster: Cluster) -> Verdict:
+    cluster.create_local("--synthetic", "10x200", "--max-value-bytes", 1 << 20)
+    preload_library(cluster, cluster.publishers)
+    cluster.start_and_wait(*cluster.publishers, *cluster.mirrors)
+    leader = cluster.wait_for_leader()
+    slow_follower, fast_follower = (name for name in cluster.publishers if name != leader)
+    client, indices, times = EditClient(cluster), itertools.count(), []
 
-        def put_value() -> None:
-            index, due_time = next(indices), time.monotonic() + 1 / EDITS_PER_SECOND
-            value = base64.b64encode(os.urandom(60_000 if is_control else 600_000)).decode()
-            operation = {"op": "put", "key": f"key-{index % 4}", "value_base64": value, "allow_wider_rows": True}
-            require_condition(client.apply_operations([operation], str(index), 200), f"edit {index} failed")
-            times.append(time.monotonic())
-            time.sleep(max(0, due_time - time.monotonic()))
+    def put_value() -> None:
+        index, due_time = next(indices), time.monotonic() + 1 / EDITS_PER_SECOND
+        value = base64.b64encode(os.urandom(60_000 if IS_CONTROL else 600_000)).decode()
+        operation = {"op": "put", "key": f"key-{index % 4}", "value_base64": value, "allow_wider_rows": True}
+        require_condition(client.apply_operations([operation], 200), f"edit {index} failed")
+        times.append(time.monotonic())
+        time.sleep(max(0, due_time - time.monotonic()))
 
+    put_value()
+    set_fault(cluster, slow_follower, "fsync", "/", 100)
+    while time.monotonic() < times[0] + LOAD_SECONDS:
         put_value()
-        set_fault(cluster, slow_follower, "fsync", "/", 100)
-        while time.monotonic() < times[0] + LOAD_SECONDS:
-            put_value()
-        edit_count, lag = len(times), read_version(cluster, leader) - read_version(cluster, slow_follower)
-        require_condition(cluster.find_leader() == leader, "the leader has changed")
-        cluster.stop_nodes(fast_follower)
-        # The slow replica accepts up to 64 entries before it has caught up.
-        for _ in range(80):
-            put_value()
-        pause_seconds = max(end - start for start, end in itertools.pairwise(times[edit_count - 1 :]))
-        return pause_seconds > MAX_PAUSE_SECONDS, (
-            f"after {edit_count} edits, {slow_follower} was {lag} versions behind; after the crash, no edit was acknowledged "
-            f"for {pause_seconds:.0f} s"
-        )
+    edit_count, lag = len(times), cluster.read_version(leader) - cluster.read_version(slow_follower)
+    require_condition(cluster.find_leader() == leader, "the leader has changed")
+    cluster.stop_nodes(fast_follower)
+    # The slow replica accepts up to 64 entries before it has caught up.
+    for _ in range(80):
+        put_value()
+    pause_seconds = max(end - start for start, end in itertools.pairwise(times[edit_count - 1 :]))
+    return pause_seconds > MAX_PAUSE_SECONDS, (
+        f"after {edit_count} edits, {slow_follower} was {lag} versions behind; after the crash, no edit was acknowledged "
+        f"for {pause_seconds:.0f} s"
+    )
 
 
-run_scenario(run_large_versions)
+run_scenario(run_large_versions, Cluster())
