@@ -23,6 +23,11 @@ Exactness and order were one grade, so every guess about the order also became a
 | ICU4X's segmenter | Not built. Its gain is dictionaries for Thai and Chinese, which every phone would download. |
 | The browser's `Intl.Segmenter` | Not built. It costs no download, but its dictionaries differ between browsers and from the publisher's. |
 
+The WebAssembly module grew from 248,234 to 251,076 bytes with gzip, and from 204,391 to 207,199 with Brotli. HTML is parsed only in the publisher.
+
+The slowest search among eight adversarial tables took 11.3 ms, against 9.8 ms before, on a loaded host. A first version took 20 ms for Thai,
+because it classified every character of the term again for each fetched title.
+
 ## The upgrade
 
 | Option | Why not |
@@ -39,7 +44,7 @@ has, and removes a record's text postings when its value changes. The cache belo
 The cost is that no relayout is possible until every publisher is upgraded.
 
 `reproductions/checkers/search_index_upgrade.py` ran with the real 2dfb180: 823 searches by clients of both releases beside 198 edits, through two
-changes of the leader's release and the rebuild. None was wrong or refused. The reader of 2dfb180 scores the same on the new index as on its own
+changes of the leader's release and the rebuild. None was wrong or refused, nor were 746 in a second run. The reader of 2dfb180 scores the same on the new index as on its own
 (development 76 and 59, tuning 150 and 107).
 
 ## Choice of lists
