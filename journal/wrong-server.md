@@ -28,6 +28,11 @@ Scan servers already connect to each other by address, and resolve names every 2
 Wrong guess: that 421 and the name would be enough between replicas. With proxies, Raft recovered, but a follower's replication client
 stayed on the wrong replica, never saw the leader, and never completed its high-water mark.
 
+With the connections fixed, edits still took 3 to 4 s to resume if the third replica had led. It waited three leases for a majority to confirm its
+term before it gave its vote bound, although that majority was waiting for the bound. It now ends its session at once if it already lacks a majority.
+On a busy host, seven runs then took 0, 3, 1, 3, 0, 1 and 0 s. In the three whose logs were read, the replicas joined within 60 ms. The two slow runs
+are unexplained; a guess is openraft's probe interval for a leader without a quorum, which is also three leases.
+
 Limit: behind a stale *proxy*, a mirror may keep two connections to one replica. The replica that it misses transfers leadership.
 
 ## Moves (F911, F914)

@@ -149,6 +149,10 @@ impl Member {
                 if raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_ok() {
                     return true;
                 }
+                // The missing replicas may be the ones that wait for this function.
+                if 2 * self.count_connected_replicas() <= self.network.clients().len() {
+                    break;
+                }
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             false
