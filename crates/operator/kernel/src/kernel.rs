@@ -2,6 +2,8 @@
 
 use std::{fmt, str::FromStr, sync::LazyLock};
 
+#[cfg(target_arch = "aarch64")]
+use crate::instruction_set::aarch64::Neon;
 use crate::{algorithm::Algorithm, four_russians::FourRussians, instruction_set::Portable, transpose::BitTile};
 #[cfg(target_arch = "x86_64")]
 use crate::{
@@ -25,6 +27,8 @@ static SUPPORTED_ALGORITHMS: LazyLock<Vec<NamedAlgorithm>> = LazyLock::new(|| {
         attach_name("avx512", Avx512::detect().map(FourRussians)),
         #[cfg(target_arch = "x86_64")]
         attach_name("avx2", Avx2::detect().map(FourRussians)),
+        #[cfg(target_arch = "aarch64")]
+        attach_name("neon", Neon::detect().map(FourRussians)),
         attach_name("portable", Some(FourRussians(Portable))),
     ];
     algorithms.into_iter().flatten().collect()
@@ -48,7 +52,7 @@ impl Kernel {
         SUPPORTED_ALGORITHMS.iter().map(|(name, algorithm)| Self { name, algorithm: algorithm.as_ref() }).collect()
     }
 
-    /// Returns the name that [`FromStr`] accepts: `avx512-gfni`, `avx2-gfni`, `avx512`, `avx2` or `portable`.
+    /// Returns the name that [`FromStr`] accepts: `avx512-gfni`, `avx2-gfni`, `avx512`, `avx2`, `neon` or `portable`.
     pub fn name(self) -> &'static str {
         self.name
     }
@@ -91,3 +95,13 @@ impl FromStr for Kernel {
 #[derive(Debug, thiserror::Error)]
 #[error("kernel {:?} is unknown or not supported by this CPU, expected one of {:?}", .0, Kernel::supported())]
 pub struct ParseKernelError(String);
+
+#[cfg(all(test, target_arch = "aarch64"))]
+mod tests {
+    use super::Kernel;
+
+    #[test]
+    fn aarch64_selects_neon() {
+        assert_eq!(Kernel::detect().name(), "neon");
+    }
+}

@@ -1,5 +1,11 @@
 //! Safe wrappers for vector instructions. This module contains all of the crate's unsafe code.
 
+#[cfg(any(target_arch = "aarch64", target_arch = "x86_64"))]
+#[macro_use]
+mod macros;
+
+#[cfg(target_arch = "aarch64")]
+pub(crate) mod aarch64;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod x86;
 
@@ -76,13 +82,18 @@ impl InstructionSet for Portable {
     }
 }
 
-/// Requests the cache line at `address`, which need not be valid. Does nothing except on x86-64.
+/// Requests the cache line at `address`, which need not be valid. Does nothing except on x86-64 and AArch64.
 #[inline(always)]
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+#[cfg_attr(not(any(target_arch = "aarch64", target_arch = "x86_64")), expect(unused_variables))]
 pub(crate) fn prefetch_line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch never faults or changes memory.
     unsafe {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: PRFM is part of AArch64, and never faults or changes memory. Its intrinsic is unstable.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
     }
 }
