@@ -2,10 +2,12 @@
 
 mod calibration;
 mod device;
+mod egress;
 mod plan;
 mod sample;
 
 pub use calibration::measure_scan_rate;
 pub use device::measure_device;
+pub use egress::{MonthlyEgress, Volume, compute_monthly_egress, list_direct_senders};
 pub use plan::{Faults, Requirements, compute_plan};
 pub use sample::{estimate_index_size, estimate_table_size};

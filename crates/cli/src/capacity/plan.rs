@@ -80,6 +80,8 @@ pub struct Plan {
     pub scan_server_memory_bytes: f64,
     pub ingress_bytes_per_second: f64,
     pub egress_bytes_per_second: f64,
+    /// Averaged over all lookups of the deployment, with their share of the searches and new readers.
+    pub egress_bytes_per_lookup: f64,
     /// Traffic between the shards.
     pub internal_bytes_per_second: f64,
 }
@@ -162,6 +164,7 @@ pub fn compute_plan(requirements: Requirements, mut get_scan_rate: impl FnMut(us
         scan_server_memory_bytes: matrix_bytes / shards * MEMORY_FACTOR + PROCESS_BYTES,
         ingress_bytes_per_second: lookups_per_second * share_bytes,
         egress_bytes_per_second: lookups_per_second * egress_bytes,
+        egress_bytes_per_lookup: egress_bytes,
         internal_bytes_per_second: lookups_per_second * internal_bytes,
     })
 }

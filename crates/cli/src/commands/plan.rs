@@ -1,20 +1,21 @@
-//! `tpir plan`: the hardware that each operator needs.
+//! `tpir plan`: the hardware that each operator needs, and the monthly egress.
 
 use std::collections::HashMap;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tpir_device::DeviceName;
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
 use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
 
 use crate::capacity::{
-    Faults, Requirements, compute_plan, estimate_index_size, estimate_table_size, measure_device, measure_scan_rate,
+    Faults, MonthlyEgress, Requirements, Volume, compute_monthly_egress, compute_plan, estimate_index_size,
+    estimate_table_size, list_direct_senders, measure_device, measure_scan_rate,
 };
-use crate::output::print_table;
+use crate::output::{format_optional, print_table};
 
 /// Batch sizes that differ by less than this share one measurement.
 const BATCH_PRECISION: usize = 32;
@@ -36,6 +37,12 @@ pub struct Arguments {
     /// Peak searches per second, in addition to the lookups.
     #[arg(long, value_name = "N", default_value_t = 0)]
     search_rate: u32,
+    /// Lookups per second averaged over a month, for the egress. Searches scale in proportion [default: the peak].
+    #[arg(long, value_name = "N", value_parser = parse_non_negative, allow_negative_numbers = true)]
+    mean_rate: Option<f64>,
+    /// The price of a gigabyte (10^9 bytes) of egress, in any currency.
+    #[arg(long, value_name = "PER_GB", value_parser = parse_non_negative, allow_negative_numbers = true)]
+    egress_price: Option<f64>,
     /// The fraction of lookups by new readers, which need connections and the directory.
     #[arg(long, value_name = "F", default_value_t = 1.0)]
     cold_share: f64,
@@ -68,6 +75,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let peak_rate = f64::from(arguments.rate.get());
+    let mean_rate = arguments.mean_rate.unwrap_or(peak_rate);
+    ensure!(mean_rate <= peak_rate, "--mean-rate {mean_rate} exceeds the peak, --rate {peak_rate}");
     let record_count = arguments.record_count.get();
     let (size, dictionary_bytes) = match &arguments.sample {
         Some(path) => estimate_table_size(&read_samples(path, &arguments.file_options)?, record_count)?,
@@ -85,7 +95,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         searches_per_second: arguments.search_rate.into(),
         index_geometry: Geometry::choose(estimate_index_size(record_count), None)?,
         faults: if arguments.no_liars { Faults::TwoDown } else { Faults::TwoLiars },
-        lookups_per_second: arguments.rate.get().into(),
+        lookups_per_second: peak_rate,
         host_core_count: arguments.host_core_count.get(),
         host_memory_bytes: f64::from(arguments.host_memory_gb.get()) * 1e9,
         network_bytes_per_core_second: f64::from(arguments.network_per_core.get()) * 1e6,
@@ -101,6 +111,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let plan = compute_plan_for(requirements.faults)?;
     let (two_down, no_faults) = (compute_plan_for(Faults::TwoDown)?, compute_plan_for(Faults::None)?);
+    let egress = compute_monthly_egress(&list_direct_senders(&no_faults), mean_rate, arguments.egress_price);
     if arguments.json {
         let json = serde_json::json!({
             "kernel": kernel.name(),
@@ -110,6 +121,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "operator": plan,
             "operator_without_liars": two_down,
             "operator_without_faults": no_faults,
+            "monthly_egress": { "direct": egress },
         });
         println!("{json}");
         return Ok(ExitCode::SUCCESS);
@@ -146,7 +158,22 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         ("between shards", format_bandwidth(plan.internal_bytes_per_second)),
     ];
     print_table(["ITEM", "PER OPERATOR"], rows.into_iter().map(|(name, value)| [name.into(), value]))?;
+    print_egress(&egress)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_egress(egress: &MonthlyEgress) -> Result<()> {
+    let format_row = |name: String, volume: Volume| {
+        [name, format!("{:.1}", volume.bytes / 1e9), format_optional(volume.cost.map(|cost| format!("{cost:.2}")))]
+    };
+    let rows = egress.senders.iter().map(|row| format_row(format!("each {}", row.sender.role), row.volume));
+    println!("\nEgress at a mean of {} lookups/s, without faults:", egress.mean_lookups_per_second);
+    print_table(["SENDER", "GB PER MONTH", "COST PER MONTH"], rows.chain([format_row("total".into(), egress.total)]))
+}
+
+fn parse_non_negative(text: &str) -> Result<f64> {
+    let number = text.parse::<f64>().ok().filter(|number| number.is_finite() && number.is_sign_positive());
+    number.context("expected a non-negative number without a unit, such as 0.09")
 }
 
 /// Returns evenly spaced records of the file, about as many as training can use.

@@ -193,3 +193,25 @@ fn plan_provisions_the_requested_rate_within_the_hosts_memory() {
     fixture.assert_usage_error(&format!("{command} --rate 0"), "--rate");
     fixture.assert_exit_code("plan --records 18446744073709551615 --record-bytes 4096 --rate 1", 2);
 }
+
+#[test]
+fn plan_prices_the_monthly_egress_of_the_mean_rate_without_faults() {
+    let fixture = Fixture::new();
+    let command = "plan --records 100000 --record-bytes 1024 --rate 1000";
+    let plan = fixture.run_json_command(&format!("{command} --mean-rate 250 --egress-price 0.08"));
+    let peak_bytes_per_second = plan["operator_without_faults"]["egress_bytes_per_second"].as_f64().unwrap();
+    let expected_bytes = peak_bytes_per_second / 4.0 * 365.0 / 12.0 * 86_400.0;
+    let egress = &plan["monthly_egress"]["direct"];
+    for (actual, expected) in [
+        (&egress["senders"][0]["bytes"], expected_bytes),
+        (&egress["senders"][0]["cost"], expected_bytes * 0.08e-9),
+        (&egress["total"]["cost"], 7.0 * expected_bytes * 0.08e-9),
+    ] {
+        assert!((actual.as_f64().unwrap() / expected - 1.0).abs() < 1e-9, "expected {expected} in {egress}");
+    }
+
+    fixture.assert_usage_error(&format!("{command} --mean-rate 1001"), "exceeds the peak");
+    for price in ["-1", "NaN", "inf", "$0.09", "0,09"] {
+        fixture.assert_usage_error(&format!("{command} --egress-price {price}"), "non-negative number");
+    }
+}
