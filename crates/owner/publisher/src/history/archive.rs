@@ -15,8 +15,7 @@ use tpir_protocol::history::HistoryGap;
 use super::batch::{BatchHeader, Chunk};
 use super::digest::{Digest, compact_archived_digests};
 use super::reader::HistoryReader;
-use super::store::estimate_stored_bytes;
-use super::tables::{Access, Tables, Writer};
+use super::tables::{Access, ArchiveState, Boundary, Tables, Writer, estimate_stored_bytes};
 use crate::checked_value::{decode_value, encode_value};
 use crate::config::HistorySettings;
 
@@ -25,25 +24,6 @@ const LIMIT_DIVISOR: u64 = 4;
 const MIN_LIMIT_BYTES: u64 = 4 << 20;
 /// The keys whose discarded digests one step removes. A request has at most 10,000.
 const SHRINK_STEP_KEY_COUNT: usize = 1 << 15;
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct ArchiveState {
-    /// An estimate of the pages that the digests occupy.
-    stored_bytes: u64,
-    /// What precedes this has been discarded.
-    pub start: Boundary,
-    /// Where the archive ended when it passed half of its limit.
-    midpoint: Option<Boundary>,
-    /// Later keys may still have digests that precede `start`.
-    shrink_cursor: Option<String>,
-}
-
-/// The end of a version's requests.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Boundary {
-    pub request_count: u64,
-    version: u64,
-}
 
 /// Consecutive requests whose edits are all in the archive.
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,12 +46,6 @@ pub(super) struct ArchivePage {
     pub ranges: Vec<ArchivedRange>,
     /// Empty after the last key.
     pub digests: BTreeMap<String, Vec<Digest>>,
-}
-
-impl ArchiveState {
-    pub fn is_shrinking(&self) -> bool {
-        self.shrink_cursor.is_some()
-    }
 }
 
 impl ArchivedRange {

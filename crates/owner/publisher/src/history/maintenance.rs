@@ -8,12 +8,13 @@ use anyhow::{Result, ensure};
 use futures::StreamExt;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tpir_store::{StoreError, View};
+use tpir_store::View;
 
 use super::backfill::fill_gaps;
 use super::batch::get_unix_time_ms;
+use super::copying::run_with_view;
 use super::peers::query_peers;
-use super::store::{History, OtherTimeline};
+use super::store::History;
 use crate::catch_up::RETRY_DELAY;
 use crate::replica::Replica;
 
@@ -28,19 +29,6 @@ pub async fn maintain_history(replica: &Replica) -> Result<Infallible> {
         result = scrub_file(&replica.table.history) => result,
         result = fill_gaps(replica) => result,
         result = agree_on_aged_requests(replica) => result,
-    }
-}
-
-/// Runs the blocking `action` on the current version. Returns `None` if there is no table, if it is found damaged, or if
-/// the history has yet to be verified against it.
-pub(super) async fn run_with_view<T: Send + 'static>(
-    replica: &Replica,
-    action: impl FnOnce(&History, &View) -> Result<T> + Send + 'static,
-) -> Result<Option<T>> {
-    let table = replica.table.clone();
-    match spawn_blocking(move || action(&table.history, &table.store.get_view()?)).await? {
-        Err(error) if error.is::<StoreError>() || error.is::<OtherTimeline>() => Ok(None),
-        result => result.map(Some),
     }
 }
 

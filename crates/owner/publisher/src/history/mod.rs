@@ -8,6 +8,7 @@ mod activity;
 mod archive;
 mod backfill;
 mod batch;
+mod copying;
 mod declaration;
 mod digest;
 mod expiry;

@@ -10,20 +10,15 @@ use anyhow::{Result, bail};
 use tokio::time::Instant;
 use tpir_replication::run_blocking;
 
-use super::backfill::copy_all_from_peer;
+use super::copying::copy_all_from_peer;
 use super::peers::Peer;
-use super::store::FILE_NAME;
+use super::store::{FILE_NAME, QUARANTINED_FILE_PREFIX, quarantine_file};
 use crate::replica::Replica;
 use crate::session::RequestClass;
 
-const FILE_NAME_PREFIX: &str = "damaged-history-";
 const INITIAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each attempt reads the file up to its first damaged page.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
-
-pub(super) fn quarantine_file(path: &Path) -> io::Result<()> {
-    fs::rename(path, path.with_file_name(format!("{FILE_NAME_PREFIX}{:016x}.redb", rand::random::<u64>())))
-}
 
 pub(super) struct Quarantine {
     paths: Vec<PathBuf>,
@@ -35,7 +30,7 @@ impl Quarantine {
     pub async fn load(directory: PathBuf) -> Result<Self> {
         let list_paths = move || {
             let mut entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
-            entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(FILE_NAME_PREFIX));
+            entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(QUARANTINED_FILE_PREFIX));
             io::Result::Ok(entries.iter().map(fs::DirEntry::path).collect())
         };
         Ok(Self { paths: run_blocking(list_paths).await?, retry_at: Instant::now(), retry_delay: INITIAL_RETRY_DELAY })

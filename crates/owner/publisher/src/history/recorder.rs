@@ -12,7 +12,7 @@ use super::batch::{
     Attribution, BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, count_record_bytes, get_unix_time_ms,
 };
 use super::reader::HistoryReader;
-use super::store::ROW_OVERHEAD_BYTES;
+use super::tables::ROW_OVERHEAD_BYTES;
 
 /// The limit on a chunk of several entries, before compression. redb rounds a page up to a power of two, so an
 /// incompressible chunk must stay below 32 KiB with its note and header.

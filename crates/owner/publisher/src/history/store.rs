@@ -13,19 +13,20 @@ use tpir_store::{CheckedFile, StoreError, View};
 use tpir_table::{Manifest, TableId};
 
 use super::batch::{BatchHeader, Chunk, HistoryBatch};
-use super::quarantine::quarantine_file;
 use super::reader::HistoryReader;
-use super::tables::{self, BatchBinding, ChunkId, State, StoredHeader, Writer, read_headers};
+use super::tables::{
+    self, BatchBinding, ChunkId, ROW_OVERHEAD_BYTES, State, StoredHeader, Writer, estimate_stored_bytes, read_headers,
+};
 use crate::checked_value::{decode_value, encode_value};
 use crate::config::HistorySettings;
 use crate::damaged_file::open_or_replace;
 use crate::disk_space::DiskSpace;
 
 pub(super) const FILE_NAME: &str = "history.redb";
+/// Starts the name of a file that failed to open.
+pub(super) const QUARANTINED_FILE_PREFIX: &str = "damaged-history-";
 const CACHE_BYTES: usize = 32 << 20;
 const PARTITION_KEY_COUNT: u64 = 1 << 16;
-/// What a row costs beside its value, in a half-full page.
-pub(super) const ROW_OVERHEAD_BYTES: u64 = 48;
 /// Bounds the time for which expiry delays an insertion, and the space that its transaction needs.
 const MAX_EXPIRED_BYTES: u64 = 4 << 20;
 /// Bounds the batches that each read verifies again while no batch is inserted.
@@ -397,8 +398,6 @@ fn estimate_chunk_bytes(chunk: &Chunk, value: &[u8]) -> u64 {
     estimate_stored_bytes(value) + ROW_OVERHEAD_BYTES * chunk.fingerprints.len() as u64
 }
 
-/// redb leaves pages at least half full, and rounds a large value's page up to a power of two.
-pub(super) fn estimate_stored_bytes(value: &[u8]) -> u64 {
-    let byte_count = value.len() as u64 + ROW_OVERHEAD_BYTES;
-    if byte_count <= 2048 { 2 * byte_count } else { byte_count.next_power_of_two() }
+pub(super) fn quarantine_file(path: &Path) -> std::io::Result<()> {
+    std::fs::rename(path, path.with_file_name(format!("{QUARANTINED_FILE_PREFIX}{:016x}.redb", rand::random::<u64>())))
 }

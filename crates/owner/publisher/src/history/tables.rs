@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use tpir_table::{Hash, TableId};
 
-use super::archive::ArchiveState;
 use super::batch::{BatchHeader, HistoryBatch};
 use crate::checked_value::decode_value;
 
 /// A batch and a chunk index in it.
 pub type ChunkId = (u64, u32);
+
+/// What a row costs beside its value, in a half-full page.
+pub const ROW_OVERHEAD_BYTES: u64 = 48;
 
 /// The only value is a [`State`].
 pub const STATE: TableDefinition<(), &[u8]> = TableDefinition::new("state");
@@ -83,6 +85,31 @@ pub struct ExtendedState {
     /// Gaps that every other replica was found to have too.
     pub lost_requests: Vec<Range<u64>>,
     pub archive: ArchiveState,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveState {
+    /// An estimate of the pages that the digests occupy.
+    pub stored_bytes: u64,
+    /// What precedes this has been discarded.
+    pub start: Boundary,
+    /// Where the archive ended when it passed half of its limit.
+    pub midpoint: Option<Boundary>,
+    /// Later keys may still have digests that precede `start`.
+    pub shrink_cursor: Option<String>,
+}
+
+/// The end of a version's requests.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Boundary {
+    pub request_count: u64,
+    pub version: u64,
+}
+
+impl ArchiveState {
+    pub fn is_shrinking(&self) -> bool {
+        self.shrink_cursor.is_some()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,4 +187,10 @@ pub fn read_headers(
     starts: Range<u64>,
 ) -> Result<impl DoubleEndedIterator<Item = Result<StoredHeader>>> {
     Ok(table.range(starts)?.map(|item| decode_value(item?.1.value())))
+}
+
+/// redb leaves pages at least half full, and rounds a large value's page up to a power of two.
+pub fn estimate_stored_bytes(value: &[u8]) -> u64 {
+    let byte_count = value.len() as u64 + ROW_OVERHEAD_BYTES;
+    if byte_count <= 2048 { 2 * byte_count } else { byte_count.next_power_of_two() }
 }
