@@ -2,6 +2,9 @@
 
 use serde_json::{Value, json};
 
+use tpir_editor::{ApiClient, DeclarationPlan};
+use tpir_protocol::declaration::DeclarationChanges;
+
 use crate::fixture::Fixture;
 
 const EDITOR: &str = "--config editor.toml";
@@ -110,6 +113,28 @@ fn a_declaration_confirms_no_correction_and_an_import_that_declares_every_row_ha
     let command = "import table.csv --value-format markdown --config cms.toml";
     let report = assert_result(&fixture, command, "en/cold", json!(["Rest", "markdown", "en"]));
     assert_eq!((&report["changed"], &report["later_edits"][0]["key"]), (&json!(2), &json!("en/dose")));
+}
+
+#[test]
+fn a_declaration_undoes_no_edit_that_follows_its_listing() {
+    let fixture = start_fixture();
+    let config = tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap();
+    let client = ApiClient::new(&config).unwrap().with_import_id("formats").unwrap();
+    let changes = DeclarationChanges { format: "markdown".parse().ok(), language: None };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut plan = runtime.block_on(DeclarationPlan::new(&client, changes, true)).unwrap();
+    for command in ["put en/dose --value 6", "put en/cold --value <p>Rest</p> --value-format html", "delete es/dosis"] {
+        fixture.run_command(&format!("{command} --config cms.toml"));
+    }
+    runtime.block_on(plan.apply_edits(&client, false, drop)).unwrap();
+    let export = String::from_utf8(fixture.run_command(&format!("export {EDITOR}"))).unwrap();
+    let mut lines = Vec::from_iter(export.lines());
+    lines.sort_unstable();
+    let expected = [
+        r#"{"key":"en/cold","title":"Cold","value":"<p>Rest</p>","value_format":"html"}"#,
+        r#"{"key":"en/dose","title":"Dose","value":"6","value_format":"markdown"}"#,
+    ];
+    assert_eq!(lines, expected);
 }
 
 #[test]

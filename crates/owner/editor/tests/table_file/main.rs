@@ -1,3 +1,4 @@
+mod declarations;
 mod headers;
 mod hints;
 mod json;

@@ -28,6 +28,6 @@ pub async fn check_declarations(caller: &Caller, request: &Request) -> Result<()
         return Ok(());
     }
     let message = "a value format or language can be declared only while every publisher replica is upgraded and \
-                   running, or after the relayout that follows the upgrade; until then, declare `none`";
+                   running, or after the relayout that follows the upgrade. `tpir put --file -` declares none";
     Err(ErrorReply::new(ErrorCode::Forbidden, message))
 }

@@ -1,9 +1,11 @@
 //! The search index gets a new revision only once every replica can maintain it, and lists no former record meanwhile.
+//! Declarations wait for the replicas too.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tpir_fixtures::wait_until;
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::Operation;
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 use tpir_protocol::search_rules::{Pin, SearchRules};
@@ -90,6 +92,10 @@ fn revision_stays_until_every_replica_reports_the_new_one() {
         SearchRules { pins: vec![Pin { key: "11".into(), phrases: vec!["sugar".into()] }], synonyms: Vec::new() };
     let error = fixture.run_request(fixture.client.set_search_rules(&rules)).unwrap_err();
     assert!(error.message.contains("every publisher"), "{error:?}");
+    let declaration = DeclarationChanges { format: "html".parse().ok(), language: None };
+    let declared_put = Operation::put_value("untitled", Vec::new()).with_declaration(declaration);
+    let error = fixture.apply_edits(vec![declared_put.clone()], None).unwrap_err();
+    assert!(error.message.contains("every publisher"), "{error:?}");
     fixture.run_request(fixture.client.start_relayout(RelayoutRequest::default())).unwrap();
     wait_until("the relayout is refused", || {
         let job = fixture.run_request(fixture.client.get_relayout_status()).unwrap().job.unwrap();
@@ -99,6 +105,7 @@ fn revision_stays_until_every_replica_reports_the_new_one() {
     fixture.start_publisher(follower);
     fixture.wait_until_ready(follower);
     fixture.run_request(fixture.client.set_search_rules(&rules)).unwrap();
+    fixture.apply_edits(vec![declared_put.clone()], None).unwrap();
     let is_rebuilt = AtomicBool::new(false);
     let version = std::thread::scope(|scope| {
         let editions = (11..).take_while(|&edition| edition < 25 || !is_rebuilt.load(Ordering::Relaxed));
@@ -112,4 +119,6 @@ fn revision_stays_until_every_replica_reports_the_new_one() {
         editor.join().unwrap().max(switch_version.unwrap())
     });
     assert_eq!(check_searches(&mut fixture, version), (INDEX_REVISION, true));
+    fixture.kill_publisher((fixture.wait_for_leader() + 1) % 3);
+    fixture.apply_edits(vec![declared_put], None).unwrap();
 }

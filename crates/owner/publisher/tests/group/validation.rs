@@ -34,6 +34,24 @@ fn assert_invalid(fixture: &Fixture, builder: http::request::Builder, body: &str
 }
 
 #[test]
+fn an_invalid_declaration_is_rejected() {
+    let fixture = Fixture::start();
+    for (fields, expected_text) in [
+        (r#""op":"put","value":"","value_format":"pdf""#, "text, markdown, html or json"),
+        (r#""op":"put","value":"","language":"English""#, "BCP 47"),
+        (r#""op":"put","value":"","language":null"#, "null"),
+        (r#""op":"put","value":"","keep_declared":true"#, "requires the op declare"),
+        (r#""op":"delete","language":"en""#, "delete takes no"),
+        (r#""op":"declare""#, "requires value_format or language"),
+        (r#""op":"declare","language":"en","value":"""#, "takes no title"),
+        (r#""op":"declare","language":"en""#, "Import-Id"),
+    ] {
+        let body = format!(r#"{{"operations":[{{"key":"a",{fields}}}]}}"#);
+        assert_invalid(&fixture, Request::post(EDITS_PATH), &body, expected_text);
+    }
+}
+
+#[test]
 fn every_route_rejects_query_parameters_and_null_unknown_and_repeated_fields() {
     let document: Value = serde_json::from_str(include_str!("../../../../../docs/openapi.json")).unwrap();
     let fixture = Fixture::start();

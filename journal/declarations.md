@@ -1,0 +1,53 @@
+# Storing a value's format and language
+
+The page guessed whether a value was Markdown, and wrong guesses changed doses. A record now declares its format and language.
+Clients of 0.3.1 had to keep reading such records, and editors of 0.3.1 had to keep the declaration.
+
+## Where it is stored
+
+Only the last option was built. The others were rejected by reading the code of 0.3.1.
+
+| Option | Why not |
+|---|---|
+| A new field of the content | The value is the rest of the content, so an old client would return the field as a part of it. It needs a new table format. |
+| A skippable Zstandard frame | A record that does not shrink has no frame, and the history stores decoded records. |
+| A second record | It is in another row, so a reader needs a second lookup. |
+| A keyword such as `format:markdown` | The old tokenizer makes search terms of it. For a keyword with only symbols, it falls back to the symbols. |
+| A keyword of control characters | Chosen. That fallback splits at every character up to the space, so it finds no word. |
+
+The keyword exists only inside `Record`'s encodings, so no other code can index, export or replace it by mistake. It costs 4 bytes,
+and 2 for each character of the language. Old clients reject a record with over 1,024 bytes of keywords, so a full record
+cannot be declared, and gets an error. A user's keyword of the same form is escaped instead of refused, so no stored record becomes unwritable.
+
+An old leader would drop the keyword with the others, and list an untitled record under its key. No encoding avoids that, so the
+leader refuses declarations until the index revision, or every replica's status, shows that no old replica remains.
+
+## What the history makes of it
+
+If content hashes covered the declaration, declaring a table would be a later edit of every record, and no older import could be
+reverted. They omit it instead. An import that changes only the declaration is then a marker, as a confirmation is, and the old editor's
+hashes still match. The price is a second rollback, in `history/declaration.rs`.
+
+- A declaration stays when an older edit is undone, unless that edit replaced the value together with the field. HTML that an import
+  replaced with Markdown must not return as Markdown.
+- An empty cell keeps the declaration. If it cleared it, as an empty keywords cell does, any export from before the upgrade would undo the upgrade step.
+  A restore therefore asks the publisher what the history says, and not the file.
+- `declare` marks all four fields as inherited. Otherwise it would count as its editor's confirmation of corrections that it never saw.
+- A first version restored no format when a single edit was repeated on a record that an undone import had added. Reading a failure
+  of the model test showed it. That failure itself was the model's: it lacked the rule that a put brings back no reverted value.
+
+With 60 seeds instead of 8, the model test failed three times. Once the model was too strict about formats, and was corrected. Seeds 9 and 23
+expect a revert to list a record that it does not list, although the record is right. They involve no check of a format, and are not yet explained.
+
+## Measurements
+
+1M text records of 1 KB, with all 17 processes on 3 cores of a host whose load average was 130 to 180. One run:
+
+| Step | Time |
+|---|---|
+| `cluster up --import` | 212 s |
+| `declare --dry-run` | 4.6 s |
+| `declare --value-format markdown --language en` | 577 s, of which the leader used about 480 s of CPU |
+
+Every row changes, and the keyword is inside the compressed content, so each record is compressed again, as in an import. The search index
+is skipped unless a record becomes or stops being HTML. A quiet host was not measured.
