@@ -36,6 +36,9 @@ Drawing with layout in Chromium, one run at a load average of over 100 on 32 cor
 Markdown 271 ms, of HTML 171 ms, of prose 65 ms, and of aligned rows 835 ms. The worst inputs of 64 KiB were a row of 32,768 cells (7.9 s), a table of
 8,000 columns (4.9 s) and 16,384 numbers with two readings (2.5 s). Only an editor can store those, and requests run in workers.
 
+A dry run of `import` took 773 ms for 2,000 Arabic guides (8.1 MB) and 235 ms for 2,000 English ones (7.2 MB), once each. The check of reading order thus costs about
+0.27 ms for each right-to-left record of 4 KB, or 9 minutes for 2M by extrapolation. Other records cost one scan.
+
 ## Decisions
 
 - **Two readings go on separate lines, whatever the punctuation.** F895 (`5 mg. Paracetamol 1000 mg`) and F976 (`1 amp. Adrenaline, 500 ml saline`) cannot
@@ -61,6 +64,13 @@ Markdown 271 ms, of HTML 171 ms, of prose 65 ms, and of aligned rows 835 ms. The
 - 1,500 seeds also showed three differences in malformed input, where micromark departs from the specification or GFM is silent: blank lines at the end of an
   unclosed fence, `**` before a tilde, and a URL inside a broken link. The generator or the outline now excludes each. So does the spacing of a list in a quote.
   1,000 seeds then passed in both browsers, and CI runs 300.
+
+## The earlier reproductions
+
+I ran 24 scripts of the page's drawing bugs, as of commit 2dfb180, on the new page. 20 found no bug, among them those of F38, F40, F41, F42, F886, F892, F895, F976
+and F977. Those of F747 and F894 need the earlier elements, and failed their set-up. F39's wants `1 : 1000` on one line, which the new rule gives up; its six other values pass.
+F568's found a real fault: a single line with tabs counted as aligned with itself. Such a line now shows its tabs and is not aligned, as before. A row in another
+notation than its table can still happen to stand below any heading, as it does in the source.
 
 ## Replaced tests
 

@@ -88,6 +88,21 @@ describe("the installed package", () => {
     });
   }
 
+  test("has a renderer with its types and style sheet, which needs no other package", async () => {
+    const source = `import { type RenderOptions, renderRecord } from "tpir-client/renderer";
+      const options: RenderOptions = { onKeyLink: (key) => key.length };
+      renderRecord(document.body, { value: new Uint8Array(), format: "markdown" }, options);`;
+    await writeFile(join(applicationDirectory, "guide.ts"), source);
+    const parameters = ["--strict", "--module", "nodenext", "--noEmit", "guide.ts"];
+    await runProgram(resolve("node_modules/.bin/tsc"), parameters, { cwd: applicationDirectory });
+    const stdin = {
+      contents: 'import "./guide.ts"; import "tpir-client/renderer.css"',
+      resolveDir: applicationDirectory,
+    };
+    const { outputFiles } = await build({ stdin, bundle: true, write: false, outdir: "bundle" });
+    assert.match(outputFiles.find(({ path }) => path.endsWith(".css"))?.text ?? "", /tpir-start/);
+  });
+
   test("runs in Vite's development server", async (context) => {
     const server = await (await vite.createServer(viteOptions)).listen();
     context.after(() => server.close());

@@ -197,6 +197,24 @@ describe("the layout of a guide", () => {
       assertLineOrder(await drawGlyphs({ value: "بنادول is 5 mg", language: "en" }), parts, "ltr", "en");
     });
 
+    test("takes no direction and no number from the text that it adds", async () => {
+      const value = "> [!WARNING]\n> الجرعة 500 mg[^1] فقط\n\n![](a.png) الجرعة 20 ملغ\n\n[^1]: نص";
+      const glyphs = await drawGlyphs({ value, format: "markdown" });
+      assertLineOrder(glyphs, parseVector("الجرعة {500 mg}[1] فقط"), "rtl", "alert");
+      assert.deepEqual(await getTab().reader.listTexts(".tpir-break"), []);
+      assertLineOrder(glyphs, parseVector("الجرعة {20} ملغ"), "rtl", "image");
+    });
+
+    test("keeps values whole on both sides of a line separator in right-to-left text", async () => {
+      const lines = ["الجرعة {4 000 mg}", "{250-500 IU} يوميا {-20 °C}", "{12 500} ملغ"];
+      const text = lines.join("\u2028").replaceAll(/[{}]/g, "");
+      await drawGlyphs({ title: text, value: text, format: "markdown" });
+      for (const selector of ["#guide-title", "#guide-text"]) {
+        const glyphs = await listGlyphs(getTab().reader, selector);
+        for (const line of lines) assertLineOrder(glyphs, parseVector(line), "rtl", selector);
+      }
+    });
+
     test("draws a generated value whole, whatever words surround it", async () => {
       for (const { lines } of CONTEXTS) {
         const glyphs = await drawGlyphs({ value: lines.map(({ text }) => text).join("\n\n") });

@@ -40,6 +40,8 @@ const ALIGNED_TEXTS = [
 const AMBIGUOUS_TEXTS = [
   `Drug\t\tChildren\tAdults\nParacetamol\t250 mg\t\t1000 mg${NOTE}Aspirin\t\t\t\t1200 mg\n\nNotes:\n    - after meals`,
   "Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7",
+  "| Drug | Children | Adults |\n| ASA  | 200 mg   | 400 mg |\n\nAspirin\t\t4000 mg",
+  `${TABLE}\n\nAspirin\t4000 mg`,
   "Drug\tAM\tPM\nRamipril\t5\nASA\t\t6",
   "Medication\tAM\tPM\nASA\t\t5\t6\nDaily limit\t40",
   "Drug\tMorning\tEvening\nSimvastatin\t\t5 mg\twith food\nRamipril\t5 mg\t\tfasting",

@@ -43,14 +43,16 @@ function createFieldStops(rows: string[][]): TabLayout["findStop"] {
   return (column, tabIndex) => stops[tabIndex] ?? column;
 }
 
-/** Aligns the tabs of `lines` only by a reading that fits every one of them. Code always has an editor's stops. */
+/** Aligns the tabs of `lines` only by a reading that fits several rows, and every one of them. */
 export function selectTabLayout(lines: string[], isCode: boolean): TabLayout {
+  if (!lines.some((line) => line.trim().includes("\t"))) return { findStop: findEditorStop, showsTabs: false };
   const rows = lines.filter((line) => line.trimEnd().includes("\t")).map((line) => line.replace("\n", "").split("\t"));
-  const isEqualInAllRows = (describeRow: (fields: string[]) => unknown): boolean =>
-    new Set(rows.map((fields) => String(describeRow(fields)))).size === 1;
-  if (!lines.some((line) => /\t\t/.test(line.trimEnd()))) return { findStop: createFieldStops(rows), showsTabs: false };
-  if (!lines.some((line) => /\t/.test(line.trim()))) return { findStop: findEditorStop, showsTabs: false };
-  if (isCode || isEqualInAllRows(listEditorColumns)) return { findStop: findEditorStop, showsTabs: true };
-  if (isEqualInAllRows((fields) => fields.length)) return { findStop: createFieldStops(rows), showsTabs: true };
+  const fitsAllRows = (describeRow: (fields: string[]) => unknown): boolean =>
+    rows.length > 1 && new Set(rows.map((fields) => String(describeRow(fields)))).size === 1;
+  const hasOneReading = rows.length > 1 && !lines.some((line) => line.trimEnd().includes("\t\t"));
+  if (hasOneReading) return { findStop: createFieldStops(rows), showsTabs: false };
+  // A code block declares that it is preformatted.
+  if (isCode || fitsAllRows(listEditorColumns)) return { findStop: findEditorStop, showsTabs: true };
+  if (fitsAllRows((fields) => fields.length)) return { findStop: createFieldStops(rows), showsTabs: true };
   return { findStop: (column) => column + GAP_COLUMN_COUNT, showsTabs: true };
 }

@@ -11,9 +11,9 @@ import { listLineBreaks } from "./line-breaks.js";
 /** The text of any other element is ordered apart from the text around it. */
 const INLINE_SELECTOR =
   ":is(a, abbr, b, cite, code, del, dfn, em, i, ins, kbd, mark, q, s, samp, small, span, strong, sub, sup, time, u, var)" +
-  ":not([dir], .cell)";
+  ":not([dir], .cell, .footnote-ref)";
 /** These keep the order of the text beside them. Any other element that is not inline ends a line. */
-const ISOLATED_SELECTOR = "bdi, img, :is(a, b, code, em, i, span, strong)[dir]";
+const ISOLATED_SELECTOR = "bdi, img, .footnote-ref, :is(a, b, code, em, i, span, strong)[dir]";
 /** All rows of a table or of a text must start at the same edge. A line break has no direction of its own. */
 const ROW_SELECTOR = "thead, tbody, tfoot, tr, .row, br";
 const PREFORMATTED_SELECTOR = "pre, .tpir-text";
@@ -46,7 +46,7 @@ interface Marker {
 export function arrangeText(block: HTMLElement, inheritedDirection = "ltr", isDeclared = false): void {
   if (block.dir || block.tagName === "BDI") isDeclared = block.dir === "ltr" || block.dir === "rtl";
   if (isDeclared || block.matches(ROW_SELECTOR)) block.dir ||= inheritedDirection;
-  else block.dir = findDirection(block.textContent ?? "") ?? inheritedDirection;
+  else block.dir = findBlockDirection(block) ?? inheritedDirection;
   const direction = block.dir;
   const isPreformatted = block.closest(PREFORMATTED_SELECTOR) !== null;
   // A string stands for an element that is arranged by itself.
@@ -75,6 +75,16 @@ export function arrangeText(block: HTMLElement, inheritedDirection = "ltr", isDe
     ...listUnbrokenRanges(text, !block.closest("table")).map((range) => ({ ...range, className: "tpir-unbroken" })),
   ].sort((first, second) => first.start - second.start);
   insertMarkers(parts, markers, spans);
+}
+
+/** Returns the direction of the first letter in `parent`, without the labels that the renderer has added. */
+function findBlockDirection(parent: Node): string | undefined {
+  for (const node of parent.childNodes) {
+    if (node instanceof Element && node.matches(".callout-title, .omitted")) continue;
+    const direction = node instanceof Text ? findDirection(node.data) : findBlockDirection(node);
+    if (direction) return direction;
+  }
+  return undefined;
 }
 
 /** Returns the nodes that replace `node`. Only the line feeds among their characters break a line. */
