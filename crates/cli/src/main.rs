@@ -15,9 +15,11 @@ use std::process::ExitCode;
 use clap::Parser;
 use tpir_deploy::Role;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("TPIR_COMMIT"), ")");
+
 /// Private, verified lookups in a table served by seven independent operators.
 #[derive(Parser)]
-#[command(name = "tpir", version)]
+#[command(name = "tpir", version = VERSION)]
 enum Command {
     /// Privately fetch one record. Exits with 0 if found, 1 if not found, 2 on bad usage and 3 if refused.
     Get(commands::get::Arguments),
@@ -120,6 +122,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     runtime::raise_open_file_limit();
+    tpir_server_runtime::set_build_commit(env!("TPIR_COMMIT"));
     let command = Command::parse();
     match command {
         Command::Scan(_) | Command::Bench(_) | Command::BenchControl(_) => {

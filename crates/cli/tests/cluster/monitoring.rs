@@ -71,6 +71,18 @@ fn status_shows_version_lag_and_leader() {
 }
 
 #[test]
+fn the_version_and_every_nodes_metrics_name_the_commit() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let (version, commit) = (env!("CARGO_PKG_VERSION"), env!("TPIR_COMMIT"));
+    assert_eq!(String::from_utf8(fixture.run_command("--version")).unwrap(), format!("tpir {version} ({commit})\n"));
+    for process in fixture.list_processes() {
+        let metrics = fetch_http(get_metrics_address(&process), "/metrics").unwrap().into_body();
+        let line = metrics.lines().find(|line| line.starts_with("tpir_build_info")).unwrap();
+        assert!(line.contains(&format!(r#"version="{version}",commit="{commit}""#)), "{line}");
+    }
+}
+
+#[test]
 fn logs_are_json_and_omit_keys_and_client_addresses() {
     let fixture = Fixture::with_synthetic_cluster("");
     let socket = std::net::TcpStream::connect(&fixture.load_client_config().operators[0].endpoints[0]).unwrap();

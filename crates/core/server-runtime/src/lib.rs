@@ -6,6 +6,7 @@
 
 mod activity;
 mod buffer_budget;
+mod build_info;
 mod cache_file;
 mod certificates;
 mod client_policy;
@@ -27,6 +28,7 @@ mod run_queue_meter;
 mod server;
 mod signals;
 
+pub use build_info::{get_build_commit, set_build_commit};
 pub use certificates::has_certificate_expired;
 pub use config::{Limits, LogFormat, NodeConfig};
 pub use delay_meter::DelayMeter;

@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 use tpir_transport::Egress;
 
-use crate::{LoadController, PeerIdentity};
+use crate::{LoadController, PeerIdentity, get_build_commit};
 
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -56,7 +56,8 @@ impl Monitoring {
         let connection_metrics = ConnectionMetrics::default();
         let ConnectionMetrics { open, accepted, rejected, evicted, slow_evictions, write_timeouts, handshake_failures } =
             connection_metrics.clone();
-        registry.register("build", "The running release", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
+        let build_labels = [("version", env!("CARGO_PKG_VERSION")), ("commit", get_build_commit())];
+        registry.register("build", "The running release and its commit", Info::new(build_labels));
         registry.register("ready", "1 if /readyz succeeds, otherwise 0", ready.clone());
         registry.register("connections_open", "Open incoming connections", open);
         registry.register("connections_accepted", "Incoming TCP connections", accepted);

@@ -103,7 +103,8 @@ impl Node {
             let server = axum::serve(bind_listener(address)?, monitoring.clone().create_router());
             tokio::spawn(server.with_graceful_shutdown(shutdown_token.clone().cancelled_owned()).into_future());
         }
-        tracing::info!(role, identity = %certificates.own_identity, release = env!("CARGO_PKG_VERSION"), "starting");
+        let (release, commit) = (env!("CARGO_PKG_VERSION"), crate::get_build_commit());
+        tracing::info!(role, identity = %certificates.own_identity, release, commit, "starting");
         let config = config.clone();
         Ok(Self(Arc::new(Shared {
             config,

@@ -1,0 +1,15 @@
+//! The commit of the running executable. It is set at run time, so that a new commit does not rebuild this crate.
+
+use std::sync::OnceLock;
+
+static COMMIT: OnceLock<&str> = OnceLock::new();
+
+/// Sets the commit that nodes started afterwards report in their logs and metrics. Only the first call has an effect.
+pub fn set_build_commit(commit: &'static str) {
+    COMMIT.get_or_init(|| commit);
+}
+
+/// Returns the value of [`set_build_commit`], or `unknown`.
+pub fn get_build_commit() -> &'static str {
+    COMMIT.get().unwrap_or(&"unknown")
+}
