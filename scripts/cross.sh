@@ -7,8 +7,8 @@ readonly AARCH64_TARGET=aarch64-unknown-linux-gnu
 
 prepare_aarch64_build() {
   prepare_rust_build
-  # Unlike the package of the compiler alone, this one includes the C library.
-  install_missing_commands aarch64-linux-gnu-gcc:crossbuild-essential-arm64
+  # The compiler's package only recommends the C library.
+  install_missing_commands aarch64-linux-gnu-gcc:{gcc-aarch64-linux-gnu,libc6-dev-arm64-cross}
   [[ -d $(rustc --print target-libdir --target "$AARCH64_TARGET") ]] || rustup target add "$AARCH64_TARGET"
   export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
 }
