@@ -127,6 +127,10 @@ impl EndpointPool {
         })
     }
 
+    pub(super) fn awaits_first_reply(&self, address: &str) -> bool {
+        self.find_index(address).is_some_and(|index| self.entries[index].awaits_first_reply())
+    }
+
     pub(super) fn is_for_browser(&self) -> bool {
         self.policy == EndpointPolicy::Browser
     }

@@ -88,8 +88,13 @@ impl SessionState {
         let max_time = download.started_at() + lookup_timeout / SOURCE_TIMEOUT_DIVISOR;
         let Some(head_latency) = self.operators.estimate_head_latency() else { return max_time };
         // A source that has not answered its head request either is probably down, but a second download is costly.
-        let is_live =
-            |source| self.operators.is_transferring(source, now) || self.statuses.get_range(source, now).is_some();
+        let is_live = |source| {
+            // The head may have come from another endpoint of the same operator.
+            let pool = self.operators.get_endpoint_pool(source);
+            let is_silent =
+                download.get_member(source).is_some_and(|member| pool.awaits_first_reply(member.get_endpoint()));
+            self.operators.is_transferring(source, now) || self.statuses.get_range(source, now).is_some() && !is_silent
+        };
         let factor =
             if download.list_members().iter().all(is_live) { DOWNLOAD_LATENCY_FACTOR } else { SILENT_LATENCY_FACTOR };
         download.compute_late_time(&self.operators, head_latency * factor, now).min(max_time)

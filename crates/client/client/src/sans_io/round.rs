@@ -217,12 +217,14 @@ impl Round {
     }
 
     /// Returns the endpoints at which the round has asked `operator`. If `prefers_connection`, the first resend to a late
-    /// member after a third reply avoids none, since only one reply may have stalled.
+    /// member after a third reply avoids none, since only one reply may have stalled. After a member has failed, the round
+    /// may need every other one, and does not spend that time.
     pub(super) fn list_avoided_endpoints(&self, operator: OperatorId, prefers_connection: bool) -> &[Arc<str>] {
         let may_have_stalled = |member: &Member| {
             member.reply.is_none() && member.count_resends() == 0 && self.get_typical_latency().is_some()
         };
-        let member = self.get_member(operator).filter(|member| !(prefers_connection && may_have_stalled(member)));
+        let may_keep_connection = prefers_connection && self.list_failed().is_empty();
+        let member = self.get_member(operator).filter(|member| !(may_keep_connection && may_have_stalled(member)));
         member.map_or(&[], |member| &member.endpoints)
     }
 

@@ -1,6 +1,6 @@
 //! One replica of every operator drops all packets.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tpir_client::EndpointPolicy;
@@ -26,10 +26,13 @@ struct Scenario {
     down_count: usize,
     /// From this time, the first replica of each operator is silent.
     silence_time: Duration,
+    /// Added to the requests that an endpoint receives before it is connected.
+    handshake_duration: Duration,
 }
 
 impl Scenario {
     fn create_simulation(self, seed: u64) -> Simulation<'static> {
+        let mut connection_times = HashMap::new();
         create_simulation(seed, ENDPOINT_COUNT, self.policy, move |request| {
             let is_at = |index| request.endpoint.ends_with(&format_address(request.operator, index));
             if request.operator.index() < self.down_count {
@@ -37,7 +40,10 @@ impl Scenario {
             } else if request.time >= self.silence_time && (0..SILENT_ENDPOINT_COUNT).any(is_at) {
                 Response::SILENCE
             } else {
-                respond_honestly(request)
+                let connected_at =
+                    connection_times.entry(request.endpoint.clone()).or_insert(request.time + self.handshake_duration);
+                let response = respond_honestly(request);
+                Response { delay: response.delay + connected_at.saturating_sub(request.time), ..response }
             }
         })
     }
@@ -63,10 +69,11 @@ impl Scenario {
 }
 
 /// The replicas fall silent just before a client's last lookup.
-fn assert_short_tail(lookup_count: usize) {
+fn assert_short_tail(policies: &[EndpointPolicy], lookup_count: usize, handshake_duration: Duration) {
     let silence_time = START_TIME + Duration::from_secs(lookup_count as u64 - 1);
-    let scenarios =
-        POLICIES.into_iter().flat_map(|policy| [0, 2].map(|down_count| Scenario { policy, down_count, silence_time }));
+    let scenarios = policies
+        .iter()
+        .flat_map(|&policy| [0, 2].map(|down_count| Scenario { policy, down_count, silence_time, handshake_duration }));
     let misses = Vec::from_iter(scenarios.filter(|&scenario| {
         let control = Scenario { silence_time: Duration::MAX, ..scenario };
         scenario.measure_p99(lookup_count) > control.measure_p99(lookup_count) + MAX_EXTRA_LATENCY
@@ -76,18 +83,28 @@ fn assert_short_tail(lookup_count: usize) {
 
 #[test]
 fn new_reader_leaves_silent_replicas_within_half_a_second() {
-    assert_short_tail(1);
+    assert_short_tail(&POLICIES, 1, Duration::ZERO);
+}
+
+#[test]
+fn new_reader_with_slow_handshakes_leaves_silent_replicas_within_half_a_second() {
+    assert_short_tail(&[EndpointPolicy::Sticky, EndpointPolicy::Browser], 1, Duration::from_millis(90));
 }
 
 #[test]
 fn connected_reader_leaves_silent_replicas_within_half_a_second() {
-    assert_short_tail(2);
+    assert_short_tail(&POLICIES, 2, Duration::ZERO);
 }
 
 #[test]
 fn silent_replicas_are_left_in_the_same_way_for_every_key() {
     for (seed, policy) in (0..12).zip(POLICIES.into_iter().cycle()) {
-        let scenario = Scenario { policy, down_count: 2, silence_time: START_TIME + Duration::from_millis(200) };
+        let scenario = Scenario {
+            policy,
+            down_count: 2,
+            silence_time: START_TIME + Duration::from_millis(200),
+            handshake_duration: Duration::ZERO,
+        };
         assert_key_independence(|| scenario.create_simulation(seed), Reader::Same, 10);
     }
 }
