@@ -9,5 +9,6 @@ The bug is open.
   That caused the likelier [F936](F936-root-lookup-blocks-floor-owner.md), and was undone.
 - **Rejected, by reading:** A record lock of the existing `.lock` file needs a shared `flock` of it too, to exclude release 0.3.0. On macOS and over NFS, the two kinds conflict.
   It also does not exclude a second copy of the library in one process, so the floor could decrease.
-- **Left to try:** Close the descriptor in a `pthread_atfork` handler, which needs unsafe code in the client.
+- **Built, not adopted:** [A patch](../../experiments/floor-lock/close-in-child.patch) closes the descriptor in a `pthread_atfork` handler. Its test fails without the handler and passes with it.
+  It needs two unsafe calls in the native client, which forbids unsafe code. It has not run with Python or on macOS.
 - **Test:** `reproductions/clients/exited_parent_keeps_floor_locked.py`, an expected failure.
