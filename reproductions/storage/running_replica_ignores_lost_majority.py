@@ -12,9 +12,11 @@ import shutil
 import sys
 import time
 
+from surviving_edit import check_edit_survives
+
 from fixture.cluster import Cluster, run_scenario
 from fixture.network_faults import assign_group_ids, block_connections, enter_network_namespace
-from fixture.scenario import IS_CONTROL, Verdict, require_condition, wait_until
+from fixture.scenario import IS_CONTROL, Verdict
 
 
 def run_partition(cluster: Cluster) -> Verdict:
@@ -49,17 +51,7 @@ def run_partition(cluster: Cluster) -> Verdict:
         cluster.stop_nodes(follower)
         cluster.start_nodes(follower)
     cluster.start_nodes(*restored_nodes)
-    early_version = cluster.try_put_record("other", "first", timeout_seconds=25)
-
-    cluster.start_nodes(*holders)
-    cluster.put_record("other", "second")
-    time.sleep(5)
-    cluster.start_and_wait()
-    value = require_condition(wait_until(lambda: cluster.try_get_record("dose"), 60), "every lookup is refused")[1]
-    return value != "5 mg", (
-        f"version {version} (5 mg) was acknowledged, and {holders} kept it; while they were down, a put returned "
-        f"version {early_version}; with all nodes running, a lookup returns {value!r}"
-    )
+    return check_edit_survives(cluster, version, holders)
 
 
 run_scenario(run_partition, Cluster())

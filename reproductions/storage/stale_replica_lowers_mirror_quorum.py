@@ -12,8 +12,10 @@ With --control, the third replica loses its disk too.
 import shutil
 import time
 
+from surviving_edit import check_edit_survives
+
 from fixture.cluster import Cluster, run_scenario
-from fixture.scenario import IS_CONTROL, Verdict, require_condition, wait_until
+from fixture.scenario import IS_CONTROL, Verdict
 
 
 def run_recovery(cluster: Cluster) -> Verdict:
@@ -37,17 +39,7 @@ def run_recovery(cluster: Cluster) -> Verdict:
     shutil.rmtree(liar_directory)
     kept_directory.rename(liar_directory)
     cluster.start_nodes(*(name for name in nodes if name not in holders))
-    early_version = cluster.try_put_record("other", "first", timeout_seconds=25)
-
-    cluster.start_nodes(*holders)
-    cluster.put_record("other", "second")
-    time.sleep(5)
-    cluster.start_and_wait()
-    value = require_condition(wait_until(lambda: cluster.try_get_record("dose"), 60), "every lookup is refused")[1]
-    return value != "5 mg", (
-        f"version {version} (5 mg) was acknowledged, and {holders} kept it; while they were down, a put returned "
-        f"version {early_version}; with all nodes running, a lookup returns {value!r}"
-    )
+    return check_edit_survives(cluster, version, holders)
 
 
 run_scenario(run_recovery, Cluster())
