@@ -85,6 +85,8 @@ enum Command {
     Mirror(commands::serve::Arguments),
     /// Run a scan server.
     Scan(commands::serve::Arguments),
+    /// Run a relay.
+    Relay(commands::serve::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -117,6 +119,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Publisher(arguments) => commands::serve::run(Role::Publisher, arguments),
         Command::Mirror(arguments) => commands::serve::run(Role::Mirror, arguments),
         Command::Scan(arguments) => commands::serve::run(Role::Scan, arguments),
+        Command::Relay(arguments) => commands::serve::run(Role::Relay, arguments),
     }
 }
 
@@ -125,7 +128,7 @@ fn main() -> ExitCode {
     tpir_server_runtime::set_build_commit(env!("TPIR_COMMIT"));
     let command = Command::parse();
     match command {
-        Command::Scan(_) | Command::Bench(_) | Command::BenchControl(_) => {
+        Command::Scan(_) | Command::Relay(_) | Command::Bench(_) | Command::BenchControl(_) => {
             allocator::set_purge_delay(allocator::NEVER_PURGE);
             runtime::reserve_file_descriptors();
         }

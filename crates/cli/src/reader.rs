@@ -23,6 +23,9 @@ pub struct ReaderArguments {
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     #[arg(default_value_t = ClientOptions::default().lookup_timeout.as_secs() as u32)]
     timeout: u32,
+    /// Skip the configuration's relays and contact the operators, who then see this host's address.
+    #[arg(long = "direct")]
+    is_direct: bool,
 }
 
 /// Runs `request` on a new client, passes its output to `report_output`, and lets outstanding requests finish.
@@ -35,6 +38,7 @@ pub fn run_reader<T: Send>(
     report_output: impl FnOnce(T) -> Result<ExitCode> + Send,
 ) -> Result<ExitCode> {
     let config: ClientConfig = tpir_files::load_config(&arguments.config)?;
+    let config = if arguments.is_direct { config.without_relays() } else { config };
     let factory = ClientFactory::new(&config)?;
     let lookup_timeout = Duration::from_secs(arguments.timeout.into());
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };

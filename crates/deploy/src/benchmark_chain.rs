@@ -1,4 +1,4 @@
-//! A substitute for a scan server's certificate from a public CA, for benchmarks.
+//! A substitute for the certificate that a scan server or a relay has from a public CA, for benchmarks.
 
 use std::path::Path;
 
@@ -9,10 +9,10 @@ use crate::files::{FileMode, append_config, read_text, write_text};
 use crate::keys::load_expected_authority;
 use crate::{CertificateOptions, Role, RoleConfig};
 
-/// Issues a chain of public size and sets it as `public_identity`. Fails if the scan server already has that setting.
-pub fn install_benchmark_chain(node_directory: &Path, options: &CertificateOptions) -> Result<()> {
+/// Issues a chain of public size and sets it as `public_identity`. Fails if the node already has that setting.
+pub fn install_benchmark_chain(node_directory: &Path, role: Role, options: &CertificateOptions) -> Result<()> {
     let config_file = node_directory.join(NODE_CONFIG);
-    let config = RoleConfig::load(Role::Scan, &config_file)?;
+    let config = RoleConfig::load(role, &config_file)?;
     ensure!(
         config.get_node_config().public_identity.is_none(),
         "{} already sets public_identity",

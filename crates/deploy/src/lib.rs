@@ -9,6 +9,7 @@ mod migration;
 mod node_directory;
 mod operator;
 mod owner;
+mod relays;
 mod retirement;
 mod role;
 mod root;
@@ -21,11 +22,13 @@ pub use migration::{MigrationOptions, MigrationReport, fetch_existing_manifests,
 pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
 pub use operator::{OperatorOptions, create_operator};
 pub use owner::{create_owner, update_deployment};
+pub use relays::set_relay_urls;
 pub use retirement::{fetch_retirement_position, read_retirement_position};
 pub use role::{Role, RoleConfig, RoleOptions};
 pub use root::RootSigner;
 pub use root_publication::{Publication, publish_root};
 pub use suspension::{SuspensionResult, send_suspension};
+pub use tpir_relay::RelaySettings;
 
 /// File names within the directories that this crate creates.
 pub mod file_names {
@@ -37,11 +40,13 @@ pub mod file_names {
     pub const DATA_DIRECTORY: &str = "data";
     pub const DEPLOYMENT: &str = "deployment.toml";
     pub const DESCRIPTOR: &str = "descriptor.toml";
+    pub const DIRECT_CLIENT_CONFIG: &str = "client-direct.toml";
     pub const EDITOR_CONFIG: &str = "editor.toml";
     pub const NODE_CERTIFICATE: &str = "node.crt";
     pub const NODE_CONFIG: &str = "config.toml";
     pub const NODE_KEY: &str = "node.key";
     pub const PREVIOUS_CERTIFICATE: &str = "previous.crt";
+    pub const RELAY_KEY_DIRECTORY: &str = "relays";
     pub const ROOT_KEY: &str = "root.key";
     pub const SIGNING_KEY: &str = "signing.key";
 }

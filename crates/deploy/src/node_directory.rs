@@ -1,17 +1,20 @@
 //! A node directory: one node's configuration, certificate and deployment file. Its paths are relative, so it can be
 //! created beside the CA key and copied to the node's host.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tpir_protocol::browser_url::parse_host;
 use tpir_protocol::deployment::Deployment;
 use tpir_server_runtime::NodeConfig;
 use tpir_transport::{IdentityFiles, load_certificate};
 
 use crate::authority::IssuedIdentity;
 use crate::file_names::{
-    CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PREVIOUS_CERTIFICATE, SIGNING_KEY,
+    CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PREVIOUS_CERTIFICATE, RELAY_KEY_DIRECTORY,
+    SIGNING_KEY,
 };
 use crate::files::{FileMode, create_empty_directory, read_text, write_text, write_toml};
 use crate::keys::{load_expected_authority, write_identity};
@@ -31,11 +34,23 @@ pub struct NodeOptions {
 pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<()> {
     let deployment: Deployment = tpir_files::load_toml(&options.deployment_file)?;
     let is_publisher = options.role.get_role() == Role::Publisher;
-    let identity = if is_publisher {
-        issue_identity(&options.certificate, &[&deployment.owner_ca_certificate_pem], "the deployment's owner")
-    } else {
-        let authorities: Vec<_> = deployment.operators.iter().map(|operator| &*operator.ca_certificate_pem).collect();
-        issue_identity(&options.certificate, &authorities, "an operator in the deployment file")
+    let identity = match options.role.get_role() {
+        Role::Publisher => {
+            issue_identity(&options.certificate, &[&deployment.owner_ca_certificate_pem], "the deployment's owner")
+        }
+        Role::Mirror | Role::Scan => {
+            let authorities: Vec<_> =
+                deployment.operators.iter().map(|operator| &*operator.ca_certificate_pem).collect();
+            issue_identity(&options.certificate, &authorities, "an operator in the deployment file")
+        }
+        Role::Relay => {
+            let authority = deployment.relay_ca_certificate_pem.as_deref();
+            let authority =
+                authority.context("the deployment file has no relays; run `tpir owner set-relays` first")?;
+            let holder =
+                format!("the relays, whose keys are in the subdirectory `{RELAY_KEY_DIRECTORY}` of the owner's");
+            issue_identity(&add_relay_hosts(&options.certificate, &deployment), &[authority], &holder)
+        }
     }?;
     let signing_key =
         is_publisher.then(|| read_text(&options.certificate.key_directory.join(SIGNING_KEY))).transpose()?;
@@ -64,7 +79,11 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
 /// is added to those that are kept for revocation, since the node may still use any of them.
 pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Result<()> {
     let ca_certificate_pem = read_text(&directory.join(CA_CERTIFICATE))?;
-    let identity = issue_identity(options, &[&ca_certificate_pem], "this node's organisation")?;
+    let deployment = tpir_files::load_toml::<Deployment>(&directory.join(DEPLOYMENT)).ok();
+    let relay_deployment =
+        deployment.filter(|deployment| deployment.relay_ca_certificate_pem.as_ref() == Some(&ca_certificate_pem));
+    let options = relay_deployment.map_or_else(|| options.clone(), |deployment| add_relay_hosts(options, &deployment));
+    let identity = issue_identity(&options, &[&ca_certificate_pem], "this node's organisation")?;
     let [current_path, previous_path] = [NODE_CERTIFICATE, PREVIOUS_CERTIFICATE].map(|name| directory.join(name));
     let read_optional_text = |path: &Path| if path.exists() { read_text(path) } else { Ok(String::new()) };
     let (current, previous) = (read_optional_text(&current_path)?, read_optional_text(&previous_path)?);
@@ -73,6 +92,13 @@ pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Resu
         write_text(&previous_path, &format!("{}\n{previous}", current.trim_end()), FileMode::Public)?;
     }
     write_identity(directory, &identity)
+}
+
+/// A native client verifies a relay without a public certificate under the host of its URL.
+fn add_relay_hosts(options: &CertificateOptions, deployment: &Deployment) -> CertificateOptions {
+    let relay_hosts = deployment.relay_urls.iter().filter_map(|url| parse_host(url));
+    let host_names = BTreeSet::from_iter(options.host_names.iter().cloned().chain(relay_hosts));
+    CertificateOptions { host_names: host_names.into_iter().collect(), ..options.clone() }
 }
 
 fn issue_identity(

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use tpir_pir::OperatorId;
-use tpir_protocol::browser_url::validate_browser_urls;
+use tpir_protocol::browser_url::{validate_browser_urls, validate_relay_urls};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor, split_address};
 use tpir_server_runtime::PeerVerifier;
 use tpir_table::{RootChain, TableId};
@@ -34,6 +34,8 @@ pub fn create_owner(
         root_chain: RootChain::default(),
         publishers,
         owner_ca_certificate_pem: authority.certificate_pem().into(),
+        relay_urls: Vec::new(),
+        relay_ca_certificate_pem: None,
         operators,
     };
     validate_deployment(&deployment)?;
@@ -55,7 +57,7 @@ pub fn update_deployment(mut signer: RootSigner, operators: Vec<OperatorDescript
     signer.commit()
 }
 
-fn validate_deployment(deployment: &Deployment) -> Result<()> {
+pub(crate) fn validate_deployment(deployment: &Deployment) -> Result<()> {
     let ids: Vec<_> = deployment.operators.iter().map(|operator| operator.id.get()).collect();
     ensure!(
         ids.iter().copied().eq(OperatorId::all().map(OperatorId::get)),
@@ -68,9 +70,10 @@ fn validate_deployment(deployment: &Deployment) -> Result<()> {
         ensure!(addresses.insert(split_address(address)?), "address {address} is used more than once");
     }
     validate_browser_urls(&deployment.operators)?;
+    validate_relay_urls(&deployment.relay_urls, &deployment.operators)?;
     let mut browser_urls = HashSet::new();
-    for url in deployment.operators.iter().flat_map(|operator| &operator.browser_urls) {
-        ensure!(browser_urls.insert(url), "browser URL {url} is used more than once");
+    for url in deployment.operators.iter().flat_map(|operator| &operator.browser_urls).chain(&deployment.relay_urls) {
+        ensure!(browser_urls.insert(url), "URL {url} is used more than once");
     }
     PeerVerifier::new(deployment).map(drop)
 }

@@ -1,4 +1,4 @@
-//! The three roles and their configuration files.
+//! The four roles and their configuration files.
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -11,6 +11,7 @@ use tpir_files::load_config;
 use tpir_kernel::Kernel;
 use tpir_protocol::deployment::{Deployment, split_address};
 use tpir_protocol::feed::Shard;
+use tpir_relay::RelaySettings;
 use tpir_scan::ScanSettings;
 use tpir_server_runtime::NodeConfig;
 
@@ -18,6 +19,8 @@ use crate::file_names::{DATA_DIRECTORY, SIGNING_KEY};
 
 /// Long enough for busy clients and the operator's other scan servers to learn of a drain.
 const SCAN_DRAIN_SECONDS: u32 = 3;
+/// Long enough for a load balancer to see that the relay is not ready.
+const RELAY_DRAIN_SECONDS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -25,6 +28,7 @@ pub enum Role {
     Publisher,
     Mirror,
     Scan,
+    Relay,
 }
 
 impl Role {
@@ -34,7 +38,12 @@ impl Role {
             Self::Publisher => "publisher",
             Self::Mirror => "mirror",
             Self::Scan => "scan",
+            Self::Relay => "relay",
         }
+    }
+
+    pub fn has_data_directory(self) -> bool {
+        matches!(self, Self::Publisher | Self::Mirror)
     }
 }
 
@@ -42,8 +51,8 @@ impl FromStr for Role {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        let mut roles = [Self::Publisher, Self::Mirror, Self::Scan].into_iter();
-        roles.find(|role| role.name() == name).context("expected publisher, mirror or scan")
+        let mut roles = [Self::Publisher, Self::Mirror, Self::Scan, Self::Relay].into_iter();
+        roles.find(|role| role.name() == name).context("expected publisher, mirror, scan or relay")
     }
 }
 
@@ -64,6 +73,7 @@ pub enum RoleOptions {
         device: Option<DeviceName>,
         advertised_address: Option<String>,
     },
+    Relay(RelaySettings),
 }
 
 impl RoleOptions {
@@ -72,6 +82,7 @@ impl RoleOptions {
             Self::Publisher { .. } => Role::Publisher,
             Self::Mirror { .. } => Role::Mirror,
             Self::Scan { .. } => Role::Scan,
+            Self::Relay(_) => Role::Relay,
         }
     }
 
@@ -114,6 +125,10 @@ impl RoleOptions {
                     node: NodeConfig { drain_seconds: SCAN_DRAIN_SECONDS, ..node },
                 })
             }
+            Self::Relay(relay) => RoleConfig::Relay(tpir_relay::Config {
+                relay,
+                node: NodeConfig { drain_seconds: RELAY_DRAIN_SECONDS, ..node },
+            }),
         })
     }
 }
@@ -124,6 +139,7 @@ pub enum RoleConfig {
     Publisher(tpir_publisher::Config),
     Mirror(tpir_mirror::Config),
     Scan(tpir_scan::Config),
+    Relay(tpir_relay::Config),
 }
 
 impl RoleConfig {
@@ -132,6 +148,7 @@ impl RoleConfig {
             Role::Publisher => Self::Publisher(load_config(path)?),
             Role::Mirror => Self::Mirror(load_config(path)?),
             Role::Scan => Self::Scan(load_config(path)?),
+            Role::Relay => Self::Relay(load_config(path)?),
         })
     }
 
@@ -140,6 +157,7 @@ impl RoleConfig {
             Self::Publisher(config) => &config.node,
             Self::Mirror(config) => &config.node,
             Self::Scan(config) => &config.node,
+            Self::Relay(config) => &config.node,
         }
     }
 
@@ -147,7 +165,7 @@ impl RoleConfig {
         match self {
             Self::Publisher(config) => Some(&config.data_directory),
             Self::Mirror(config) => Some(&config.data_directory),
-            Self::Scan(_) => None,
+            Self::Scan(_) | Self::Relay(_) => None,
         }
     }
 
@@ -155,7 +173,7 @@ impl RoleConfig {
         let (configured_path, data_directory) = match self {
             Self::Publisher(config) => (&config.high_water_mark_file, &config.data_directory),
             Self::Mirror(config) => (&config.high_water_mark_file, &config.data_directory),
-            Self::Scan(_) => return Ok(None),
+            Self::Scan(_) | Self::Relay(_) => return Ok(None),
         };
         Ok(Some(tpir_store::locate_high_water_mark(configured_path.as_deref(), data_directory)?))
     }
@@ -166,6 +184,7 @@ impl RoleConfig {
             Self::Publisher(config) => tpir_publisher::initialize_data_directory(config),
             Self::Mirror(config) => tpir_mirror::initialize_data_directory(config),
             Self::Scan(_) => bail!("a scan server has no data directory"),
+            Self::Relay(_) => bail!("a relay has no data directory"),
         }
     }
 }

@@ -10,7 +10,7 @@ use tpir_server_runtime::{PeerVerifier, has_certificate_expired};
 use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
 use tpir_transport::{hash_certificate_key, load_certificates};
 
-use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
+use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
 use crate::files::{FileMode, write_text, write_toml};
 
 /// The owner's key directory with its root key. Each change signs the next root document and rewrites the public files.
@@ -126,10 +126,15 @@ impl RootSigner {
         deployment.publisher_key = deployment.root_chain.trim_to_limit().unwrap_or(deployment.publisher_key);
         deployment.verify_root()?;
 
-        write_toml(&key_directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
-        write_derived_files(&key_directory, &deployment, &document)?;
+        write_public_files(&key_directory, &deployment, &document)?;
         Ok(document.serial)
     }
+}
+
+/// Writes the deployment file, and then the files that derive from it.
+pub(crate) fn write_public_files(key_directory: &Path, deployment: &Deployment, document: &RootDocument) -> Result<()> {
+    write_toml(&key_directory.join(DEPLOYMENT), deployment, FileMode::Public)?;
+    write_derived_files(key_directory, deployment, document)
 }
 
 /// Writes `client.toml` last, so that its serial shows whether the files are complete.
@@ -140,6 +145,13 @@ fn write_derived_files(key_directory: &Path, deployment: &Deployment, document: 
         write_toml(&editor_path, &deployment.to_editor_config(token), FileMode::Secret)?;
     }
     let client_config = deployment.to_client_config(Some("client.floor".into()));
+    if deployment.relay_ca_certificate_pem.is_some() {
+        write_toml(
+            &key_directory.join(DIRECT_CLIENT_CONFIG),
+            &client_config.clone().without_relays(),
+            FileMode::Public,
+        )?;
+    }
     write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)
 }
 

@@ -7,7 +7,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use tpir_deploy::{
-    CertificateOptions, NodeOptions, Role, RoleConfig, RoleOptions, create_node_directory, renew_certificate,
+    CertificateOptions, NodeOptions, RelaySettings, Role, RoleConfig, RoleOptions, create_node_directory,
+    renew_certificate,
 };
 use tpir_device::DeviceName;
 use tpir_kernel::Kernel;
@@ -71,6 +72,17 @@ pub enum CreateArguments {
         /// Where to scan: auto (the CPU), cpu, or a GPU such as cuda:0 [default: auto].
         #[arg(long)]
         device: Option<DeviceName>,
+    },
+    /// One of the owner's relays. Needs the relays' keys, from `tpir owner set-relays`.
+    Relay {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// Threads [default: one for each core].
+        #[arg(long = "threads", value_name = "COUNT")]
+        thread_count: Option<NonZeroUsize>,
+        /// Let `tpir bench` inject stalls and wrong answers. Only for a benchmark, since every reader can then do so.
+        #[arg(long = "accept-injected-faults")]
+        accepts_injected_faults: bool,
     },
 }
 
@@ -144,6 +156,10 @@ fn create_node(arguments: CreateArguments) -> Result<()> {
             let shard = Shard { index: shard_index, count: shard_count };
             (node, RoleOptions::Scan { shard, thread_count, core_share: None, kernel, device, advertised_address })
         }
+        CreateArguments::Relay { node, thread_count, accepts_injected_faults } => (
+            node,
+            RoleOptions::Relay(RelaySettings { thread_count, accepts_injected_faults, ..RelaySettings::default() }),
+        ),
     };
     let (directory, certificate) = node.identity.into_parts();
     let options = NodeOptions {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tpir_deploy::{CertificateOptions, OperatorOptions, create_operator, file_names, install_benchmark_chain};
+use tpir_deploy::{CertificateOptions, OperatorOptions, Role, create_operator, file_names, install_benchmark_chain};
 use tpir_pir::OperatorId;
 
 #[derive(clap::Subcommand)]
@@ -29,15 +29,18 @@ pub enum Arguments {
         #[arg(long = "browser-url", value_name = "URL", value_delimiter = ',')]
         browser_urls: Vec<String>,
     },
-    /// Give a scan server a certificate chain of public size, for `tpir bench --browser`. Browsers do not trust it.
+    /// Give a scan server or a relay a certificate chain of public size, for `tpir bench --browser`. Browsers do not trust it.
     BenchmarkChain {
-        /// The operator's key directory.
+        /// The key directory of the operator, or of the relays.
         #[arg(long = "keys", value_name = "DIR")]
         key_directory: PathBuf,
-        /// The scan server's directory, made by `tpir node create`.
+        /// The node's directory, made by `tpir node create`.
         #[arg(long = "dir", value_name = "DIR")]
         node_directory: PathBuf,
-        /// The host of the server's browser URL.
+        /// scan or relay.
+        #[arg(long, default_value = "scan")]
+        role: Role,
+        /// The host of the node's URL.
         #[arg(long = "host-name", value_name = "HOST", required = true, value_delimiter = ',')]
         host_names: Vec<String>,
     },
@@ -50,10 +53,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             create_operator(&key_directory, OperatorOptions { id, name, mirror_address, endpoints, browser_urls })?;
             eprintln!("Send {} to the table's owner.", key_directory.join(file_names::DESCRIPTOR).display());
         }
-        Arguments::BenchmarkChain { key_directory, node_directory, host_names } => {
+        Arguments::BenchmarkChain { key_directory, node_directory, role, host_names } => {
             let validity_days = CertificateOptions::DEFAULT_VALIDITY_DAYS;
-            install_benchmark_chain(&node_directory, &CertificateOptions { key_directory, host_names, validity_days })?;
-            eprintln!("The scan server presents the chain from its next start.");
+            install_benchmark_chain(
+                &node_directory,
+                role,
+                &CertificateOptions { key_directory, host_names, validity_days },
+            )?;
+            eprintln!("The node presents the chain from its next start.");
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tpir_bench::load::options::parse_operator;
 use tpir_deploy::{
     RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, publish_root,
-    read_retirement_position, send_suspension, update_deployment,
+    read_retirement_position, send_suspension, set_relay_urls, update_deployment,
 };
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::advice::Suspension;
@@ -38,6 +38,15 @@ pub enum Arguments {
         root: RootArguments,
         #[command(flatten)]
         descriptors: DescriptorArguments,
+    },
+    /// Set the relays' URLs in deployment.toml and client.toml. The first call creates their CA. Needs no secret key.
+    SetRelays {
+        /// The owner's key directory.
+        #[arg(long = "keys", value_name = "DIR")]
+        key_directory: PathBuf,
+        /// The base URLs at which readers reach the relays. With none, client.toml lists no relay.
+        #[arg(value_name = "URL")]
+        urls: Vec<String>,
     },
     /// Replace signing.key with a new key. The old one stays valid until it is retired.
     RotateSigningKey(RootArguments),
@@ -69,7 +78,7 @@ pub enum Arguments {
         #[arg(long, value_name = "FILE")]
         new_root_key: PathBuf,
     },
-    /// Revoke a node's certificate, of the owner or of an operator.
+    /// Revoke a node's certificate, of the owner, an operator or a relay.
     RevokeCertificate {
         #[command(flatten)]
         root: RootArguments,
@@ -156,6 +165,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Arguments::Update { root, descriptors } => {
             root.sign_change(|signer| update_deployment(signer, descriptors.load_descriptors()?))?;
+        }
+        Arguments::SetRelays { key_directory, urls } => {
+            set_relay_urls(&key_directory, &urls)?;
+            let [deployment, relay_keys, client_config, direct_config] = [
+                file_names::DEPLOYMENT,
+                file_names::RELAY_KEY_DIRECTORY,
+                file_names::CLIENT_CONFIG,
+                file_names::DIRECT_CLIENT_CONFIG,
+            ]
+            .map(|name| key_directory.join(name).display().to_string());
+            eprintln!(
+                "Send {deployment} to the operators, create each relay with `tpir node create relay --keys {relay_keys}`, and \
+                 then publish {client_config}. Clients of release 0.3.1 need {direct_config}."
+            );
         }
         Arguments::RotateSigningKey(root) => root.sign_change(RootSigner::rotate_signing_key)?,
         Arguments::RetireSigningKeys { root, last_version: Some(last_version), .. } => {

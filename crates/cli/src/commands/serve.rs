@@ -1,4 +1,4 @@
-//! `tpir publisher`, `tpir mirror` and `tpir scan`: one node in the foreground.
+//! `tpir publisher`, `tpir mirror`, `tpir scan` and `tpir relay`: one node in the foreground.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -25,6 +25,7 @@ fn run_node(role: Role, arguments: Arguments) -> anyhow::Result<()> {
     match RoleConfig::load(role, &arguments.config)? {
         RoleConfig::Publisher(config) => block_on(tpir_publisher::run(config))?,
         RoleConfig::Mirror(config) => block_on_threads(MIRROR_IO_THREAD_COUNT, tpir_mirror::run(config))?,
+        RoleConfig::Relay(config) => tpir_relay::run(config)?,
         RoleConfig::Scan(config) => tpir_scan::run(config)?,
     }
     Ok(())

@@ -9,9 +9,10 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tpir_client::{Client, ClientConfig};
+use tpir_deploy::Role;
 use tpir_deploy::local::{Cluster, Process};
 use tpir_fixtures::files::read_files;
-use tpir_fixtures::{PortRange, wait_until};
+use tpir_fixtures::{PortRange, fetch_http, fetch_metric, wait_until};
 
 pub const SYNTHETIC_RECORD_COUNT: u64 = 500;
 pub const SYNTHETIC_VALUE_BYTES: usize = 200;
@@ -155,6 +156,20 @@ impl Fixture {
         ClientConfig { floor_file: None, ..tpir_files::load_toml(&self.get_path("client.toml")).unwrap() }
     }
 
+    /// Writes `relayed.toml`, whose clients never contact an operator.
+    pub fn write_relayed_config(&self) {
+        let config = ClientConfig { direct_fallback: Some(false), ..self.load_client_config() };
+        self.write_file("relayed.toml", toml::to_string(&config).unwrap());
+    }
+
+    /// Waits until every relay can use `operator_count` operators.
+    pub fn wait_for_relays(&self, operator_count: u8) {
+        for relay in self.list_processes().iter().filter(|process| process.role == Role::Relay) {
+            let count_operators = || fetch_metric(get_metrics_address(relay), "tpir_relay_usable_operators");
+            wait_until("the relay has its operators", || count_operators() == Some(operator_count.into()));
+        }
+    }
+
     pub fn create_client(&self) -> Client {
         Client::new(&self.load_client_config()).unwrap()
     }
@@ -202,4 +217,11 @@ pub fn get_metrics_address(process: &Process) -> SocketAddr {
 
 pub fn get_repository_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(relative_path)
+}
+
+/// Returns the sum of the samples of the metric `name` whose labels contain `label`.
+pub fn sum_metric(process: &Process, name: &str, label: &str) -> f64 {
+    let text = fetch_http(get_metrics_address(process), "/metrics").unwrap().into_body();
+    let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name) && line.contains(label));
+    samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }

@@ -23,6 +23,8 @@ mod privacy;
 mod probe;
 mod publisher_processes;
 mod recovery;
+mod relay_access;
+mod relay_faults;
 mod relayout;
 mod retirement;
 mod reverts;

@@ -111,6 +111,8 @@ async fn start_operators(directory: &Path, ports: &PortRange, liar_count: usize)
         root_chain: Default::default(),
         publishers: vec!["unused.invalid:1".into()],
         owner_ca_certificate_pem: CertificateAuthority::generate("owner")?.certificate_pem().into(),
+        relay_urls: Vec::new(),
+        relay_ca_certificate_pem: None,
         operators,
     };
     fs::write(deployment_file, toml::to_string(&deployment)?)?;

@@ -75,6 +75,9 @@ pub enum RefusalReason {
     /// Lists the operators that failed in the last round.
     #[error("fewer than five operators are available: operators {} are unreachable or not serving", join_ids(.0))]
     Unavailable(Vec<OperatorId>),
+    /// Only with `direct_fallback = false`. Describes the latest failure of a relay.
+    #[error("no relay works and `direct_fallback` is false; the last one failed because {0}")]
+    RelaysFailed(&'static str),
     #[error("no five answers decode to a row that the publisher signed")]
     Unverifiable,
     #[error("no five operators serve a common version at or above {min_version}")]
@@ -100,7 +103,7 @@ impl RefusalReason {
         match self {
             Self::InvalidKey => "invalid_key",
             Self::Overloaded => "overloaded",
-            Self::Unavailable(_) => "unavailable",
+            Self::Unavailable(_) | Self::RelaysFailed(_) => "unavailable",
             Self::Unverifiable => "unverifiable",
             Self::NoCommonVersion { .. } => "no_common_version",
             Self::TimedOut => "timed_out",

@@ -58,6 +58,7 @@ impl Planner {
                 self.unsent_exchange = Some(exchange);
                 PlannerStep::Send
             }
+            Step::SendToRelay(_) => unreachable!("`Session::new` creates a session without relays"),
             Step::WaitUntil(time) => PlannerStep::Wait { until_ms: convert_to_milliseconds(time) },
             Step::PersistFloor(version) => PlannerStep::PersistFloor { version },
             Step::Refuse(refusal) => PlannerStep::Refuse { refusal: refusal.into() },

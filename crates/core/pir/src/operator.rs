@@ -65,7 +65,8 @@ impl fmt::Display for OperatorId {
 }
 
 /// A set of operators. `|`, `&` and `-` are union, intersection and difference.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
 pub struct OperatorSet(pub(crate) u8);
 
 impl OperatorSet {
@@ -92,6 +93,15 @@ impl OperatorSet {
     #[must_use]
     pub fn filter(self, mut predicate: impl FnMut(OperatorId) -> bool) -> Self {
         self.iter().filter(|&operator| predicate(operator)).collect()
+    }
+}
+
+/// Bit `i` stands for the operator with index `i`.
+impl TryFrom<u8> for OperatorSet {
+    type Error = InvalidOperatorId;
+
+    fn try_from(bits: u8) -> Result<Self, Self::Error> {
+        if bits <= Self::ALL.0 { Ok(Self(bits)) } else { Err(InvalidOperatorId(OPERATOR_COUNT as u8 + 1)) }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Validation of `browser_urls`.
+//! Validation of `browser_urls` and `relay_urls`.
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
@@ -16,6 +16,10 @@ pub enum BrowserUrlError {
          its certificate is valid for every port and path, so its holder could read the shares of both"
     )]
     SharedHost { host: String, first: OperatorId, second: OperatorId },
+    #[error("relay URL {0:?} must have the form https://HOST[:PORT][/PATH]; http:// is for loopback hosts only")]
+    MalformedRelayUrl(String),
+    #[error("relay URL {url:?} is on a host of operator {operator}; no operator may run a relay")]
+    RelayOnOperatorHost { url: String, operator: OperatorId },
 }
 
 /// Checks that every URL is valid, and that no two operators share a host other than a loopback one.
@@ -33,9 +37,23 @@ pub fn validate_browser_urls(operators: &[OperatorDescriptor]) -> Result<(), Bro
     Ok(())
 }
 
+/// Checks that every one of `relay_urls` is valid, and that none shares a host other than a loopback one with a browser URL.
+pub fn validate_relay_urls(relay_urls: &[String], operators: &[OperatorDescriptor]) -> Result<(), BrowserUrlError> {
+    for url in relay_urls {
+        let host = parse_host(url).ok_or_else(|| BrowserUrlError::MalformedRelayUrl(url.clone()))?;
+        let has_host = |operator: &&OperatorDescriptor| {
+            operator.browser_urls.iter().any(|browser_url| parse_host(browser_url).as_ref() == Some(&host))
+        };
+        if let Some(operator) = operators.iter().find(has_host).filter(|_| !is_loopback_host(&host)) {
+            return Err(BrowserUrlError::RelayOnOperatorHost { url: url.clone(), operator: operator.id });
+        }
+    }
+    Ok(())
+}
+
 /// Returns the canonical host, if shares sent to `url` stay secret on the network and `url` can be a Content Security
 /// Policy source.
-fn parse_host(url: &str) -> Option<String> {
+pub fn parse_host(url: &str) -> Option<String> {
     let (scheme, location) = url.split_once("://")?;
     let authority = location.split('/').next()?;
     let (host, port) = authority.split_once(':').unwrap_or((authority, "443"));

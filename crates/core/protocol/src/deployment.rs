@@ -8,6 +8,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tpir_pir::OperatorId;
 use tpir_table::{Hash, ManifestVerifier, PublisherKey, RootChain, RootDocument, TableError, TableId};
 
+/// The server name that nodes send to each other, and that every node certificate holds.
+pub const PEER_SERVER_NAME: &str = "peer.tpir.invalid";
+
 /// The public description of one operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +40,12 @@ pub struct Deployment {
     #[serde(deserialize_with = "deserialize_addresses")]
     pub publishers: Vec<String>,
     pub owner_ca_certificate_pem: String,
+    /// The base URLs of the relays, which `client.toml` passes on to readers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_urls: Vec<String>,
+    /// The CA of the relays. A scan server accepts its certificates for relay links, and no node does for anything else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay_ca_certificate_pem: Option<String>,
     /// Operators 1 to 7 in order, so [`OperatorId::index`] is a valid index. Checked when deserialising.
     #[serde(deserialize_with = "deserialize_operators")]
     pub operators: Vec<OperatorDescriptor>,
@@ -54,6 +63,15 @@ pub struct ClientConfig {
     /// Where a native client persists its version floor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor_file: Option<PathBuf>,
+    /// The base URLs of the relays. A client uses them whenever there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_urls: Vec<String>,
+    /// A CA that a native client trusts for `relay_urls`, besides the public ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay_ca_certificate_pem: Option<String>,
+    /// Whether the client contacts the operators when its relays fail. The default is `true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub direct_fallback: Option<bool>,
     /// As in [`Deployment::operators`].
     #[serde(deserialize_with = "deserialize_operators")]
     pub operators: Vec<OperatorDescriptor>,
@@ -84,6 +102,16 @@ impl OperatorDescriptor {
 }
 
 impl ClientConfig {
+    pub fn allows_direct_path(&self) -> bool {
+        self.direct_fallback.unwrap_or(true)
+    }
+
+    /// Returns the configuration of a client that contacts only the operators.
+    #[must_use]
+    pub fn without_relays(self) -> Self {
+        Self { relay_urls: Vec::new(), relay_ca_certificate_pem: None, direct_fallback: None, ..self }
+    }
+
     /// Returns a reader's verifier. With an invalid `root_chain`, it accepts no delegated key.
     pub fn create_verifier(&self) -> ManifestVerifier {
         let verifier = ManifestVerifier::new(self.table_id, self.publisher_key);
@@ -109,8 +137,16 @@ impl Deployment {
     }
 
     pub fn to_client_config(&self, floor_file: Option<PathBuf>) -> ClientConfig {
-        let (root_chain, operators) = (self.root_chain.clone(), self.operators.clone());
-        ClientConfig { table_id: self.table_id, publisher_key: self.publisher_key, root_chain, floor_file, operators }
+        ClientConfig {
+            table_id: self.table_id,
+            publisher_key: self.publisher_key,
+            root_chain: self.root_chain.clone(),
+            floor_file,
+            relay_urls: self.relay_urls.clone(),
+            relay_ca_certificate_pem: self.relay_ca_certificate_pem.clone().filter(|_| !self.relay_urls.is_empty()),
+            direct_fallback: None,
+            operators: self.operators.clone(),
+        }
     }
 
     pub fn to_editor_config(&self, token: String) -> EditorConfig {

@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use tpir_pir::OperatorId;
-use tpir_table::{Blob, Dictionary, DirectoryDiff, Hash, MatrixId, PackedDirectory, RootChain, SignedManifest};
+use tpir_table::{
+    Blob, Dictionary, DirectoryDiff, Hash, MatrixId, MatrixManifest, PackedDirectory, RootChain, SignedManifest,
+};
 
 /// [`HeadRequest`], or an empty body if no root chain is needed. Answered with [`HeadReply`].
 pub const HEAD_PATH: &str = "/v1/head";
@@ -29,7 +31,7 @@ pub const MAX_HEAD_REPLY_BYTES: usize =
     MAX_ENVELOPE_BYTES + RootChain::MAX_BYTES + MAX_ENDPOINT_COUNT * (MAX_ADDRESS_BYTES + 8);
 
 /// The versions that a scan server answers at: every version from `oldest_version` to `newest`.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServedRange {
     pub oldest_version: u64,
     /// `None` only in a [`QueryReply`], where it stands for the manifest that the query named.
@@ -82,6 +84,19 @@ pub struct MetadataRequest {
     pub directory_hash: Option<Hash>,
     pub dictionary_hash: Option<Hash>,
     pub public_page_hash: Option<Hash>,
+}
+
+impl MetadataRequest {
+    /// `base` describes the metadata that the sender holds.
+    pub fn new(matrix: MatrixId, manifest_hash: Option<Hash>, base: Option<&MatrixManifest>) -> Self {
+        Self {
+            matrix,
+            manifest_hash,
+            directory_hash: base.map(|base| base.directory_hash),
+            dictionary_hash: base.and_then(|base| base.dictionary_hash),
+            public_page_hash: base.and_then(|base| base.public_page_hash),
+        }
+    }
 }
 
 pub type MetadataReply = Result<MetadataUpdate, Refusal>;

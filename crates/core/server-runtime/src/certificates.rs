@@ -12,19 +12,39 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tpir_protocol::deployment::Deployment;
+use tpir_protocol::relay_link::LINK_PROTOCOL;
 use tpir_transport::tls::{ANONYMOUS_SERVER_NAME, PEER_SERVER_NAME, get_crypto_provider};
 use tpir_transport::{Identity, Revocations, hash_certificate_key};
 use x509_parser::certificate::Validity;
 use x509_parser::time::ASN1Time;
 
-use crate::{NodeConfig, PeerIdentity, PeerVerifier};
+use crate::{NodeConfig, PeerIdentity, PeerKey, PeerVerifier};
+
+const HTTP_PROTOCOLS: &[&[u8]] = &[b"h2", b"http/1.1"];
 
 /// The kind of client on a connection, selected by the server name that it sent.
 #[derive(Clone, Copy)]
 pub(crate) enum ClientKind {
-    Peer(PeerIdentity),
+    Peer(PeerIdentity, PeerKey),
     Native,
     Browser,
+}
+
+/// What a client may do after its handshake.
+#[derive(Clone, Copy)]
+pub(crate) enum Access {
+    Http(ClientKind),
+    RelayLink(PeerKey),
+}
+
+impl Access {
+    /// Returns `None` for an anonymous client.
+    pub fn get_peer_key(self) -> Option<PeerKey> {
+        match self {
+            Self::Http(ClientKind::Peer(_, key)) | Self::RelayLink(key) => Some(key),
+            Self::Http(ClientKind::Native | ClientKind::Browser) => None,
+        }
+    }
 }
 
 pub(crate) struct Certificates {
@@ -38,6 +58,8 @@ pub(crate) struct Certificates {
     peer_config: Arc<ServerConfig>,
     native_config: Arc<ServerConfig>,
     browser_config: Arc<ServerConfig>,
+    /// `None` unless the deployment has relays.
+    link_config: Option<Arc<ServerConfig>>,
 }
 
 impl Certificates {
@@ -50,9 +72,16 @@ impl Certificates {
             .with_context(|| format!("cannot use {}", config.identity.certificate_file.display()))?;
         let browser_identity = public_identity.as_ref().unwrap_or(&identity);
         let certificates = Self {
-            peer_config: build_server_config(&identity, verifier.combined_verifier.clone())?,
-            native_config: build_server_config(&identity, WebPkiClientVerifier::no_client_auth())?,
-            browser_config: build_server_config(browser_identity, WebPkiClientVerifier::no_client_auth())?,
+            peer_config: build_server_config(&identity, verifier.combined_verifier.clone(), HTTP_PROTOCOLS)?,
+            native_config: build_server_config(&identity, WebPkiClientVerifier::no_client_auth(), HTTP_PROTOCOLS)?,
+            browser_config: build_server_config(
+                browser_identity,
+                WebPkiClientVerifier::no_client_auth(),
+                HTTP_PROTOCOLS,
+            )?,
+            link_config: (verifier.get_relay_verifier())
+                .map(|relay_verifier| build_server_config(&identity, relay_verifier, &[LINK_PROTOCOL]))
+                .transpose()?,
             expiry_timestamp: Gauge::default(),
             identity,
             own_identity,
@@ -80,30 +109,34 @@ impl Certificates {
         &self,
         socket: S,
         peers_only: bool,
-    ) -> Result<Option<(TlsStream<S>, ClientKind)>> {
+    ) -> Result<Option<(TlsStream<S>, Access)>> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let is_link = handshake.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == LINK_PROTOCOL));
         let (config, anonymous_kind) = match handshake.client_hello().server_name() {
+            Some(PEER_SERVER_NAME) if is_link => {
+                (self.link_config.as_ref().context("the deployment file has no relay_ca_certificate_pem")?, None)
+            }
             Some(PEER_SERVER_NAME) => (&self.peer_config, None),
             _ if peers_only => return Ok(None),
             Some(ANONYMOUS_SERVER_NAME) => (&self.native_config, Some(ClientKind::Native)),
             _ => (&self.browser_config, Some(ClientKind::Browser)),
         };
         let stream = handshake.into_stream(config.clone()).await?;
-        let kind = match anonymous_kind {
-            Some(kind) => kind,
-            None => {
-                let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-                ClientKind::Peer(self.verifier.identify_issuer(chain.first().context("no client certificate")?)?)
-            }
+        if let Some(kind) = anonymous_kind {
+            return Ok(Some((stream, Access::Http(kind))));
+        }
+        let certificate =
+            stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no client certificate")?;
+        let key = PeerKey(hash_certificate_key(certificate)?);
+        let access = match self.verifier.identify_issuer(certificate)? {
+            PeerIdentity::Relay => Access::RelayLink(key),
+            peer => Access::Http(ClientKind::Peer(peer, key)),
         };
-        Ok(Some((stream, kind)))
+        Ok(Some((stream, access)))
     }
 
-    /// Returns a future that completes once the certificate of the peer on `stream` is revoked.
-    pub fn watch_revocation<S>(&self, stream: &TlsStream<S>) -> Result<impl Future<Output = ()> + use<'_, S>> {
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let key = hash_certificate_key(certificate.context("no client certificate")?)?;
-        Ok(async move { self.revocations.wait_until_revoked(&key).await })
+    pub async fn wait_until_revoked(&self, PeerKey(key): PeerKey) {
+        self.revocations.wait_until_revoked(&key).await;
     }
 
     fn update_expiry_timestamp(&self) -> Result<()> {
@@ -132,12 +165,16 @@ fn parse_validity(certificate: &CertificateDer) -> Result<Validity> {
     Ok(parsed.validity().clone())
 }
 
-fn build_server_config(identity: &Identity, verifier: Arc<dyn ClientCertVerifier>) -> Result<Arc<ServerConfig>> {
+fn build_server_config(
+    identity: &Identity,
+    verifier: Arc<dyn ClientCertVerifier>,
+    protocols: &[&[u8]],
+) -> Result<Arc<ServerConfig>> {
     let mut config = ServerConfig::builder_with_provider(get_crypto_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(identity.clone()));
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
     // A resumed session would link a reader's visits.
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});

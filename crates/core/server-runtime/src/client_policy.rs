@@ -81,7 +81,7 @@ impl ClientPolicies {
 
     pub fn get_policy(&self, peer: PeerIdentity) -> &ClientPolicy {
         match peer {
-            PeerIdentity::Anonymous => &self.anonymous,
+            PeerIdentity::Anonymous | PeerIdentity::Relay => &self.anonymous,
             PeerIdentity::Operator(id) if peer != self.own_identity => &self.operators[id.index()],
             PeerIdentity::Operator(_) | PeerIdentity::Owner => &self.trusted,
         }

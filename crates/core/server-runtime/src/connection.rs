@@ -19,6 +19,7 @@ use tower_http::cors::{Any, CorsLayer};
 use tower_http::timeout::TimeoutBody;
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::QUERY_PATH;
+use tpir_protocol::relay::RELAYED_QUERY_PATH;
 use tpir_transport::{ClientId, SocketDriver};
 
 use crate::activity::{ConnectionActivity, TrackedBody};
@@ -103,7 +104,7 @@ impl HttpService {
     {
         let (slot, pass) = client.unzip();
         let (router, peer) = match kind {
-            ClientKind::Peer(peer) => (&self.router, peer),
+            ClientKind::Peer(peer, _) => (&self.router, peer),
             ClientKind::Native => (&self.router, PeerIdentity::Anonymous),
             ClientKind::Browser => (&self.browser_router, PeerIdentity::Anonymous),
         };
@@ -118,8 +119,12 @@ impl HttpService {
         let activity = ConnectionActivity::new(slot, usage.clone(), self.read_timeout);
         let eviction_token = usage.as_ref().map(|usage| usage.eviction_token.clone()).unwrap_or_default();
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
-            let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
+            let ends_lookup =
+                request.method() == Method::POST && [QUERY_PATH, RELAYED_QUERY_PATH].contains(&request.uri().path());
             request.extensions_mut().insert(peer);
+            if let ClientKind::Peer(_, key) = kind {
+                request.extensions_mut().insert(key);
+            }
             request.extensions_mut().insert(client_id);
             request
                 .extensions_mut()

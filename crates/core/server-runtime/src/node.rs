@@ -21,7 +21,7 @@ use crate::certificates::Certificates;
 use crate::connection::HttpService;
 use crate::monitoring::Monitoring;
 use crate::root_state::{POLL_INTERVAL, RootSource, RootState};
-use crate::server::{Server, Transport, bind_listener};
+use crate::server::{LinkHandler, Server, Transport, bind_listener};
 use crate::{LoadController, NodeConfig, PeerIdentity, logging, signals};
 
 /// How long open requests may take to complete after the listener has closed.
@@ -121,13 +121,18 @@ impl Node {
 
     /// Binds the listeners and serves `router` until the shutdown token is cancelled and open requests have completed.
     pub async fn serve(&self, router: Router) -> Result<()> {
+        self.serve_with_links(router, None).await
+    }
+
+    /// Like [`Self::serve`], and passes the connections of relays to `link_handler`. Without one, they are closed.
+    pub async fn serve_with_links(&self, router: Router, link_handler: Option<LinkHandler>) -> Result<()> {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
         let router = router.merge(self.0.root.clone().build_router());
         let metrics = &monitoring.connection_metrics;
         let service =
             HttpService::new(router, certificates.own_identity, &config.limits, metrics, shutdown_token.clone());
-        let server = Arc::new(Server::new(service, certificates.clone(), monitoring, &config.limits));
+        let server = Arc::new(Server::new(service, link_handler, certificates.clone(), monitoring, &config.limits));
         let plaintext_listener = config.plaintext_listen.map(|address| (address, Transport::Plaintext));
         for (address, transport) in std::iter::once((config.listen, Transport::Tls)).chain(plaintext_listener) {
             let accept_loop = server.clone().accept_connections(bind_listener(address)?, transport);
@@ -252,6 +257,11 @@ impl Node {
     /// Returns a mutual TLS client, with its own connection, for a node of `operator` at `address`.
     pub fn create_operator_client(&self, operator: OperatorId, address: &str) -> HttpClient {
         HttpClient::new(address, &self.0.operator_tls[operator.index()])
+    }
+
+    /// Returns the mutual TLS settings for the nodes of the organisation with `ca_certificate_pem`.
+    pub fn create_peer_tls(&self, ca_certificate_pem: &str) -> Result<TlsClientConfig> {
+        Ok(TlsClientConfig::new(ca_certificate_pem, Some(self.identity()))?.with_revocations(&self.0.root.revocations))
     }
 
     /// Exports `metric` as `tpir_<name>`, labelled with `role` and `operator`, and returns it.

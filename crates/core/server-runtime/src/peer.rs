@@ -10,6 +10,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::Deployment;
+use tpir_transport::KeyHash;
 use tpir_transport::tls::{get_crypto_provider, parse_authority};
 
 /// The sender of a request, as proven by mutual TLS. Present as an extension on every request.
@@ -18,7 +19,13 @@ pub enum PeerIdentity {
     Anonymous,
     Owner,
     Operator(OperatorId),
+    /// Never the sender of a request: a relay's certificate opens only relay links.
+    Relay,
 }
+
+/// The key of the sender's certificate. Present as an extension on every request of a node.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerKey(pub KeyHash);
 
 impl fmt::Display for PeerIdentity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -26,12 +33,14 @@ impl fmt::Display for PeerIdentity {
             Self::Anonymous => formatter.write_str("an anonymous client"),
             Self::Owner => formatter.write_str("the owner"),
             Self::Operator(id) => write!(formatter, "operator {}", id.get()),
+            Self::Relay => formatter.write_str("a relay"),
         }
     }
 }
 
-/// The eight certificate authorities of a deployment.
+/// The certificate authorities of a deployment.
 pub struct PeerVerifier {
+    /// Accepts the owner's and the operators' nodes, and no relay.
     pub(crate) combined_verifier: Arc<dyn ClientCertVerifier>,
     verifiers: Vec<(PeerIdentity, Arc<dyn ClientCertVerifier>)>,
 }
@@ -41,19 +50,25 @@ impl PeerVerifier {
     pub fn new(deployment: &Deployment) -> Result<Self> {
         let owner = (PeerIdentity::Owner, &deployment.owner_ca_certificate_pem);
         let operators = deployment.operators.iter().map(|o| (PeerIdentity::Operator(o.id), &o.ca_certificate_pem));
+        let relays = deployment.relay_ca_certificate_pem.iter().map(|pem| (PeerIdentity::Relay, pem));
         let mut combined_store = RootCertStore::empty();
         let mut verifiers = Vec::new();
-        for (peer, ca_certificate_pem) in std::iter::once(owner).chain(operators) {
+        for (peer, ca_certificate_pem) in std::iter::once(owner).chain(operators).chain(relays) {
             let store = parse_authority(ca_certificate_pem).with_context(|| format!("cannot trust {peer}"))?;
             let anchor = store.roots[0].clone();
             ensure!(
                 combined_store.roots.iter().all(|root| root.subject_public_key_info != anchor.subject_public_key_info),
                 "{peer} has the same CA key as another organisation"
             );
-            combined_store.roots.push(anchor);
+            combined_store.roots.extend((peer != PeerIdentity::Relay).then_some(anchor));
             verifiers.push((peer, build_verifier(store)?));
         }
         Ok(Self { combined_verifier: build_verifier(combined_store)?, verifiers })
+    }
+
+    /// Returns the verifier that accepts only relays, if the deployment has any.
+    pub(crate) fn get_relay_verifier(&self) -> Option<Arc<dyn ClientCertVerifier>> {
+        self.verifiers.iter().find(|(peer, _)| *peer == PeerIdentity::Relay).map(|(_, verifier)| verifier.clone())
     }
 
     /// Returns the organisation whose CA signed `certificate` directly.

@@ -156,6 +156,11 @@ impl RootState {
         self.sources.lock().push(source);
     }
 
+    /// Returns the newest chain. Its operators are the signed ones unless they come from an edited deployment file.
+    pub fn get_update(&self) -> RootUpdate {
+        self.update.lock().0.clone()
+    }
+
     pub(crate) fn get_chain_after(&self, serial: u64) -> RootChain {
         if self.verifier.get_root().serial > serial { self.update.lock().0.chain.clone() } else { RootChain::default() }
     }
@@ -210,8 +215,9 @@ impl RootState {
         spawn_blocking(move || self.adopt_update(update)).await?
     }
 
-    /// The update is durable before it is applied, since the store may then keep versions that only it verifies.
-    fn adopt_update(&self, mut update: RootUpdate) -> Result<()> {
+    /// Does nothing unless `update` is newer. Blocks if the node has a root file: the update is durable before it is applied,
+    /// since the store may then keep versions that only it verifies.
+    pub fn adopt_update(&self, mut update: RootUpdate) -> Result<()> {
         let file = self.file.lock();
         let Some(successors) = update.verify_chain(&self.verifier.get_root())? else { return Ok(()) };
         // Anybody can change the older documents of a chain. Readers and a restart need them, so the node keeps its own.

@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures::future::BoxFuture;
 use rustix::net::{RecvFlags, recv};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::server::TlsStream;
 use tokio_util::task::TaskTracker;
 use tpir_transport::tls::PEER_SERVER_NAME;
 use tpir_transport::{BufferedSocket, ClientId, SocketDriver, read_tcp_info};
 
 use crate::Limits;
-use crate::certificates::{Certificates, ClientKind};
+use crate::certificates::{Access, Certificates, ClientKind};
 use crate::connection::{CloseReason, HttpService};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
 use crate::gate::{Gate, GatePass};
@@ -29,10 +31,17 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Handshakes allowed above `max_connections`, so that other nodes can connect to a full server.
 const RESERVED_PEER_HANDSHAKES: usize = 256;
+/// Bounds the file descriptors and the memory that the holder of a relay's key can occupy.
+const MAX_LINK_COUNT: usize = 512;
 /// A full table may evict a handshake that is older, so that silent connections cannot hold every slot.
 const HANDSHAKE_PROTECTION_TIME: Duration = Duration::from_secs(2);
 /// Covers a browser's hello with a hybrid key share.
 const MAX_HELLO_BYTES: usize = 4096;
+
+/// The connection of a relay that has authenticated itself.
+pub type LinkStream = Box<TlsStream<BufferedSocket>>;
+/// Serves a relay link until it closes. It must end soon after the node's shutdown token is cancelled.
+pub type LinkHandler = Box<dyn Fn(LinkStream) -> BoxFuture<'static, ()> + Send + Sync>;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Transport {
@@ -74,6 +83,8 @@ fn has_anonymous_hello(stream: &TcpStream) -> bool {
 pub(crate) struct Server {
     pub connection_tasks: TaskTracker,
     service: HttpService,
+    link_handler: Option<LinkHandler>,
+    link_permits: Semaphore,
     certificates: Arc<Certificates>,
     metrics: ConnectionMetrics,
     anonymous_connections: Arc<ConnectionTable>,
@@ -91,6 +102,7 @@ enum Admission {
 impl Server {
     pub fn new(
         service: HttpService,
+        link_handler: Option<LinkHandler>,
         certificates: Arc<Certificates>,
         monitoring: &Monitoring,
         limits: &Limits,
@@ -103,6 +115,8 @@ impl Server {
             reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
             socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
             service,
+            link_handler,
+            link_permits: Semaphore::new(MAX_LINK_COUNT),
             certificates,
             metrics,
         }
@@ -219,23 +233,36 @@ impl Server {
             result = tokio::time::timeout(self.service.read_timeout, handshake) => result??,
             Some(()) = futures::future::OptionFuture::from(eviction) => None,
         };
-        let Some((stream, kind)) = accepted else {
+        let Some((stream, access)) = accepted else {
             driver.reset_on_close();
             return Ok(CloseReason::Rejected);
         };
         drop(peer_permit);
-        let mut revocation = None;
-        if let ClientKind::Peer(_) = kind {
+        let revocation = access.get_peer_key().map(|key| self.certificates.wait_until_revoked(key));
+        if revocation.is_some() {
             (client, *socket_permit) = (None, None);
             driver.set_egress(None);
-            revocation = Some(self.certificates.watch_revocation(&stream)?);
         }
         // Each of hyper's states would otherwise have room for the 1 KiB stream.
         let stream = Box::new(stream);
+        let serve_client = async {
+            match access {
+                Access::Http(kind) => self.service.serve_connection(stream, driver, kind, client).await,
+                Access::RelayLink(_) => self.serve_link(stream).await,
+            }
+        };
         Ok(tokio::select! {
             biased;
             Some(()) = futures::future::OptionFuture::from(revocation) => CloseReason::Rejected,
-            reason = self.service.serve_connection(stream, driver, kind, client) => reason,
+            reason = serve_client => reason,
         })
+    }
+
+    async fn serve_link(&self, stream: LinkStream) -> CloseReason {
+        let (Some(handler), Ok(_permit)) = (&self.link_handler, self.link_permits.try_acquire()) else {
+            return CloseReason::Rejected;
+        };
+        handler(stream).await;
+        CloseReason::Finished
     }
 }

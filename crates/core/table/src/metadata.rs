@@ -56,6 +56,12 @@ impl MatrixMetadata {
 }
 
 impl MatrixManifest {
+    /// Returns whether both commit to the same [`MatrixMetadata`], as versions do whose edits moved no record.
+    pub fn has_same_metadata(&self, other: &Self) -> bool {
+        (self.directory_hash, self.dictionary_hash, self.public_page_hash)
+            == (other.directory_hash, other.dictionary_hash, other.public_page_hash)
+    }
+
     /// Checks that `directory` is this version's, and that it maps every key to a row of the matrix.
     pub fn verify_directory(&self, directory: &Directory) -> Result<(), TableError> {
         if directory.compute_hash() != self.directory_hash {

@@ -1,4 +1,4 @@
-//! Connections to a browser URL, which authenticate the server by its host name.
+//! Connections to a browser URL or a relay URL, which authenticate the server by its host name.
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,7 +15,8 @@ use tokio::net::lookup_host;
 use tokio_rustls::TlsConnector;
 
 use crate::dial::connect_any_address;
-use crate::{HttpClient, TlsClientConfig, TlsError, Traffic};
+use crate::tls::{get_crypto_provider, parse_authority};
+use crate::{HttpClient, NetError, TlsClientConfig, TlsError, Traffic};
 
 /// An `https://` URL whose host has been resolved once, as by a browser's DNS cache.
 pub struct BrowserServer {
@@ -29,10 +30,8 @@ pub struct BrowserServer {
 impl BrowserServer {
     pub async fn resolve_url(url: &str, tls_config: Arc<rustls::ClientConfig>) -> io::Result<Self> {
         let uri: Uri = url.parse().map_err(io::Error::other)?;
-        let host = uri.host().filter(|_| uri.scheme_str() == Some("https"));
-        let host = host.ok_or_else(|| io::Error::other("expected an https:// URL"))?;
-        let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let address = format!("{host}:{}", uri.port_u16().unwrap_or(443));
+        let (address, server_name) = locate_server(&uri)?;
+        let server_name = server_name.ok_or_else(|| io::Error::other("expected an https:// URL"))?;
         let socket_addresses = lookup_host(&address).await?.collect();
         let path_prefix = uri.path().trim_end_matches('/').into();
         Ok(Self { address, path_prefix, socket_addresses, tls: TlsClientConfig::from_parts(tls_config, server_name) })
@@ -47,8 +46,46 @@ impl BrowserServer {
 
     /// Returns a client like that of [`HttpClient::for_slow_link`], which does not resolve the host again.
     pub fn create_client(&self, traffic: Arc<Traffic>) -> HttpClient {
-        HttpClient::from_parts(self.address.clone(), Some(self.socket_addresses.clone()), &self.tls, traffic, true)
+        HttpClient::from_parts(
+            self.address.clone(),
+            Some(self.socket_addresses.clone()),
+            Some(&self.tls),
+            traffic,
+            true,
+        )
     }
+}
+
+/// The TLS settings of a native client for its relays. Clones share them.
+///
+/// A relay sees only sealed queries, so any public CA may vouch for it, as for a CDN in front of it.
+#[derive(Clone)]
+pub struct RelayTls(Arc<rustls::ClientConfig>);
+
+impl RelayTls {
+    /// Trusts the public CAs, and `relay_ca_certificate_pem` if there is one.
+    pub fn new(relay_ca_certificate_pem: Option<&str>) -> Result<Self, TlsError> {
+        let mut roots = relay_ca_certificate_pem.map_or_else(|| Ok(RootCertStore::empty()), parse_authority)?;
+        roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
+        Ok(Self(create_browser_tls_config(roots, get_crypto_provider())?))
+    }
+
+    /// Returns a client like that of [`HttpClient::for_slow_link`] for the host of `url`. Performs no I/O.
+    pub fn create_client(&self, url: &str, traffic: Arc<Traffic>) -> Result<HttpClient, NetError> {
+        let uri: Uri = url.parse().map_err(http::Error::from)?;
+        let (address, server_name) =
+            locate_server(&uri).map_err(|error| NetError::InvalidRequest(error.to_string()))?;
+        let tls = server_name.map(|name| TlsClientConfig::from_parts(self.0.clone(), name));
+        Ok(HttpClient::from_parts(address, None, tls.as_ref(), traffic, true))
+    }
+}
+
+/// Returns the `host:port` of `uri`, and its TLS server name unless the scheme is `http`.
+fn locate_server(uri: &Uri) -> io::Result<(String, Option<ServerName<'static>>)> {
+    let (host, has_tls) =
+        (uri.host().ok_or_else(|| io::Error::other("the URL has no host"))?, uri.scheme_str() != Some("http"));
+    let server_name = has_tls.then(|| ServerName::try_from(host.to_owned())).transpose().map_err(io::Error::other)?;
+    Ok((format!("{host}:{}", uri.port_u16().unwrap_or(if has_tls { 443 } else { 80 })), server_name))
 }
 
 /// Returns settings that offer HTTP/2 with the algorithms of `provider`, and trust `roots`.

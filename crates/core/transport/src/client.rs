@@ -64,20 +64,20 @@ impl HttpClient {
 
     /// Like [`HttpClient::new`], adding the bytes of every connection to `traffic`.
     pub fn with_traffic(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
-        Self::from_parts(address.into(), None, tls, traffic, false)
+        Self::from_parts(address.into(), None, Some(tls), traffic, false)
     }
 
     /// Like [`HttpClient::with_traffic`], for a link on which an upload can delay a ping for longer than its timeout.
     /// After a missed ping, new requests use a new connection, and open ones continue until their callers time out.
     /// The name is resolved only for a new connection.
     pub fn for_slow_link(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
-        Self::from_parts(address.into(), None, tls, traffic, true)
+        Self::from_parts(address.into(), None, Some(tls), traffic, true)
     }
 
     pub(crate) fn from_parts(
         address: String,
         socket_addresses: Option<Arc<[SocketAddr]>>,
-        tls: &TlsClientConfig,
+        tls: Option<&TlsClientConfig>,
         shared_traffic: Arc<Traffic>,
         is_slow: bool,
     ) -> Self {
@@ -85,7 +85,7 @@ impl HttpClient {
             link: Arc::new(Link {
                 dialed_address: watch::Sender::new(address.clone()),
                 address,
-                tls: tls.clone(),
+                tls: tls.cloned(),
                 shared_traffic,
                 traffic: Arc::default(),
                 is_slow,
@@ -168,7 +168,7 @@ impl HttpClient {
         Ok(read_frames(self.send_checked(request).await?, max_frame_bytes))
     }
 
-    /// Sends `request`, whose URI is a path and query, and returns the reply whatever its status.
+    /// Sends `request`, whose URI is a path and query or a whole URL, and returns the reply whatever its status.
     pub async fn send(&self, request: Request<Bytes>) -> Result<Response<ReplyBody>, NetError> {
         let Some(timeout) = self.stall_timeout else { return self.send_with_progress(request, None).await };
         let progress = UploadProgress::new();
@@ -188,8 +188,8 @@ impl HttpClient {
     ) -> Result<Response<ReplyBody>, NetError> {
         let (mut head, bytes) = request.into_parts();
         let mut uri_parts = head.uri.into_parts();
-        uri_parts.scheme = Some(http::uri::Scheme::HTTPS);
-        uri_parts.authority = Some(http::uri::Authority::from_static(ANONYMOUS_SERVER_NAME));
+        uri_parts.scheme.get_or_insert(http::uri::Scheme::HTTPS);
+        uri_parts.authority.get_or_insert(http::uri::Authority::from_static(ANONYMOUS_SERVER_NAME));
         head.uri = Uri::from_parts(uri_parts).map_err(http::Error::from)?;
         // This lets the server refuse an oversized body before it has arrived.
         if bytes.len() > MAX_HTTP2_FRAME_BYTES as usize {

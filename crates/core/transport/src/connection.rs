@@ -16,6 +16,7 @@ use http::{Request, Response, StatusCode};
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
 
 use crate::dial::{connect_any_address, resolve_address, wait_until_name_moves};
 use crate::frame_limiter::{FrameCredit, FrameLimiter};
@@ -75,7 +76,8 @@ pub(crate) struct Link {
     pub dialed_address: watch::Sender<String>,
     /// `None` if each connection resolves `dialed_address`.
     pub socket_addresses: Option<Arc<[SocketAddr]>>,
-    pub tls: TlsClientConfig,
+    /// `None` for HTTP/2 without TLS, which only a relay on a loopback address offers.
+    pub tls: Option<TlsClientConfig>,
     /// Given by the client's creator, and possibly shared with other clients.
     pub shared_traffic: Arc<Traffic>,
     pub traffic: Arc<Traffic>,
@@ -267,11 +269,19 @@ async fn run_connection_to(address: &str, link: &Link, on_open: impl FnOnce(Conn
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());
-        let handshake = TlsConnector::from(link.tls.config.clone()).connect(link.tls.server_name.clone(), socket);
-        let stream = timeout_at(deadline, handshake).await.map_err(describe_timeout)??;
-        let revocation = match (&link.tls.revocations, stream.get_ref().1.peer_certificates()) {
-            (Some(revocations), Some([certificate, ..])) => Some((revocations, hash_certificate_key(certificate)?)),
-            _ => None,
+        let (stream, revocation) = match &link.tls {
+            None => (Either::Left(socket), None),
+            Some(tls) => {
+                let handshake = TlsConnector::from(tls.config.clone()).connect(tls.server_name.clone(), socket);
+                let stream = timeout_at(deadline, handshake).await.map_err(describe_timeout)??;
+                let revocation = match (&tls.revocations, stream.get_ref().1.peer_certificates()) {
+                    (Some(revocations), Some([certificate, ..])) => {
+                        Some((revocations, hash_certificate_key(certificate)?))
+                    }
+                    _ => None,
+                };
+                (Either::Right(stream), revocation)
+            }
         };
         if revocation.is_some_and(|(revocations, key)| revocations.contains(&key)) {
             return Err("the server's certificate is revoked".into());

@@ -52,6 +52,13 @@ impl Identity {
         Ok(())
     }
 
+    /// Returns the Ed25519 signature of `message` with the certificate that verifies it, or `None` for another type of key.
+    pub fn sign_message(&self, message: &[u8]) -> Option<(CertificateDer<'static>, Vec<u8>)> {
+        let certified_key = self.certified_key.load();
+        let signature = certified_key.key.choose_scheme(&[SignatureScheme::ED25519])?.sign(message).ok()?;
+        Some((certified_key.cert[0].clone(), signature))
+    }
+
     pub fn get_leaf_certificate(&self) -> CertificateDer<'static> {
         self.certified_key.load().cert[0].clone()
     }

@@ -8,13 +8,12 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
+pub use tpir_protocol::deployment::PEER_SERVER_NAME;
 
 use crate::{Identity, Revocations};
 
 /// The server name that readers and editors send. The server requests no client certificate.
 pub const ANONYMOUS_SERVER_NAME: &str = "tpir.invalid";
-/// The server name that nodes send to each other. The server requires a client certificate.
-pub const PEER_SERVER_NAME: &str = "peer.tpir.invalid";
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {

@@ -17,11 +17,11 @@ use tpir_protocol::feed::Shard;
 use tpir_server_runtime::Limits;
 
 use super::{CLUSTER_FILE, Cluster, Process};
-use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
+use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, RELAY_KEY_DIRECTORY};
 use crate::files::{FileMode, append_config, read_text, write_text, write_toml};
 use crate::{
-    CertificateOptions, NodeOptions, OperatorOptions, Role, RoleOptions, create_node_directory, create_operator,
-    create_owner, install_benchmark_chain,
+    CertificateOptions, NodeOptions, OperatorOptions, RelaySettings, Role, RoleOptions, create_node_directory,
+    create_operator, create_owner, install_benchmark_chain, set_relay_urls,
 };
 
 const PUBLISHER_COUNT: usize = 3;
@@ -30,10 +30,13 @@ const DEFAULT_BASE_PORTS: RangeInclusive<u16> = 7700..=9900;
 const BASE_PORT_STEP: usize = 100;
 /// Each operator has one plaintext listener on its first scan server and one on its last.
 const MAX_PLAINTEXT_LISTENER_COUNT: usize = 2;
+/// The threads of all relays together are the cores divided by this.
+const RELAY_CORE_DIVISOR: usize = 4;
 
 pub struct ClusterOptions {
     pub shard_count: NonZeroU8,
     pub replica_count: NonZeroU8,
+    pub relay_count: u8,
     /// The address of the TLS listeners. Metrics and plaintext listeners are always on loopback.
     pub host: IpAddr,
     /// The first of the consecutive ports. Defaults to the first free range from 7700.
@@ -42,7 +45,7 @@ pub struct ClusterOptions {
     pub scan_thread_count: Option<NonZeroUsize>,
     pub kernel: Option<Kernel>,
     pub device: Option<DeviceName>,
-    /// Lists TLS listeners with a benchmark chain as the browser URLs, instead of the plaintext listeners.
+    /// Lists TLS listeners with a benchmark chain as the browser and relay URLs, instead of the plaintext listeners.
     pub has_browser_tls: bool,
 }
 
@@ -68,7 +71,7 @@ impl Cluster {
             |processes| {
                 let editor_config: EditorConfig = tpir_files::load_toml(&staging_directory.join(EDITOR_CONFIG))?;
                 create_table(&tpir_files::load_config(&processes[0].get_config_file())?, editor_config.token)?;
-                for process in processes[1..].iter().filter(|process| process.role != Role::Scan) {
+                for process in processes[1..].iter().filter(|process| process.role.has_data_directory()) {
                     process.load_config()?.initialize_data_directory()?;
                 }
                 move_entries(&staging_directory, directory)?;
@@ -94,8 +97,10 @@ fn get_key_directory(directory: &Path, operator: Option<OperatorId>) -> PathBuf 
 /// that end with this process.
 fn reserve_ports(options: &ClusterOptions) -> Result<(RangeInclusive<u16>, Vec<UdpSocket>)> {
     let scan_count = usize::from(options.shard_count.get()) * usize::from(options.replica_count.get());
-    let node_count = PUBLISHER_COUNT + OPERATOR_COUNT * (1 + scan_count);
-    let port_count = 2 * node_count + OPERATOR_COUNT * scan_count.min(MAX_PLAINTEXT_LISTENER_COUNT);
+    let node_count = PUBLISHER_COUNT + OPERATOR_COUNT * (1 + scan_count) + usize::from(options.relay_count);
+    let port_count = 2 * node_count
+        + usize::from(options.relay_count)
+        + OPERATOR_COUNT * scan_count.min(MAX_PLAINTEXT_LISTENER_COUNT);
     let reserve_range = |base_port: u16| {
         let last_port = u16::try_from(usize::from(base_port) + port_count - 1).ok();
         let ports = base_port..=last_port.with_context(|| format!("{port_count} ports do not fit from {base_port}"))?;
@@ -125,10 +130,12 @@ fn plan_nodes(
     let mut nodes = Vec::new();
     let mut add_node = |name: String, operator, role: RoleOptions, serves_browsers: bool| {
         let process = Process { directory: directory.join(&name), name, role: role.get_role(), operator };
+        let mut key_directory = get_key_directory(directory, operator);
+        key_directory.extend((process.role == Role::Relay).then_some(RELAY_KEY_DIRECTORY));
         let node_options = NodeOptions {
             role,
             certificate: CertificateOptions {
-                key_directory: get_key_directory(directory, operator),
+                key_directory,
                 host_names: vec![options.host.to_string()],
                 validity_days: CertificateOptions::DEFAULT_VALIDITY_DAYS,
             },
@@ -170,6 +177,15 @@ fn plan_nodes(
             add_node(name, Some(id), role, scan_index == 0 || scan_index == scan_count - 1);
         }
     }
+    for index in 0..options.relay_count {
+        let thread_count = (get_core_count() / RELAY_CORE_DIVISOR / usize::from(options.relay_count)).max(1);
+        let settings = RelaySettings {
+            thread_count: NonZeroUsize::new(thread_count),
+            accepts_injected_faults: true,
+            ..RelaySettings::default()
+        };
+        add_node(format!("relay-{index}"), None, RoleOptions::Relay(settings), true);
+    }
     nodes
 }
 
@@ -180,15 +196,15 @@ fn write_nodes(directory: &Path, options: &ClusterOptions, nodes: Vec<(Process, 
     };
     let list_addresses =
         |operator, role| select_nodes(operator, role).map(|node| node.listen.to_string()).collect::<Vec<_>>();
+    let format_browser_url = |node: &NodeOptions| {
+        let plaintext_listen = node.plaintext_listen?;
+        Some(if options.has_browser_tls {
+            format!("https://{}", node.listen)
+        } else {
+            format!("http://{plaintext_listen}")
+        })
+    };
     let descriptors = OperatorId::all().map(|id| {
-        let format_browser_url = |node: &NodeOptions| {
-            let plaintext_listen = node.plaintext_listen?;
-            Some(if options.has_browser_tls {
-                format!("https://{}", node.listen)
-            } else {
-                format!("http://{plaintext_listen}")
-            })
-        };
         let options = OperatorOptions {
             id,
             name: format!("operator-{id}"),
@@ -200,6 +216,14 @@ fn write_nodes(directory: &Path, options: &ClusterOptions, nodes: Vec<(Process, 
     });
     let owner_directory = get_key_directory(directory, None);
     create_owner(&owner_directory, list_addresses(None, Role::Publisher), descriptors.collect::<Result<_>>()?)?;
+    if options.relay_count > 0 {
+        set_relay_urls(
+            &owner_directory,
+            &Vec::from_iter(select_nodes(None, Role::Relay).filter_map(format_browser_url)),
+        )?;
+        let text = read_text(&owner_directory.join(DIRECT_CLIENT_CONFIG))?;
+        write_text(&directory.join(DIRECT_CLIENT_CONFIG), &text, FileMode::Public)?;
+    }
     for (name, mode) in
         [(DEPLOYMENT, FileMode::Public), (CLIENT_CONFIG, FileMode::Public), (EDITOR_CONFIG, FileMode::Secret)]
     {
@@ -211,7 +235,7 @@ fn write_nodes(directory: &Path, options: &ClusterOptions, nodes: Vec<(Process, 
         let certificate = node.certificate.clone();
         create_node_directory(&process.directory, node)?;
         if needs_chain {
-            install_benchmark_chain(&process.directory, &certificate)?;
+            install_benchmark_chain(&process.directory, process.role, &certificate)?;
             let max_connections = compute_browser_connection_limit(browser_server_count);
             append_config(
                 &process.get_config_file(),

@@ -74,7 +74,7 @@ pub async fn run(config: Config) -> Result<()> {
     });
     let _followers = follower::spawn_followers(sources, replica.clone(), group.clone(), metrics);
     tokio::select! {
-        result = node.serve(source.build_router().merge(feed::build_router(operator, replica, scan_servers))) => result,
+        result = node.serve(source.build_router().merge(feed::build_router(&node, operator, replica, scan_servers))) => result,
         error = store.wait_for_failure() => Err(error.into()),
         error = group.wait_for_failure() => Err(error),
     }

@@ -88,6 +88,12 @@ impl Dispatcher {
         Ok(answer.into())
     }
 
+    /// Records that a query which arrived at `received_at` has its answer.
+    pub fn record_answer(&self, received_at: Instant, now: Instant) {
+        self.metrics.query_duration.observe((now - received_at).as_secs_f64());
+        self.local.admission.record_answer(now - received_at, now);
+    }
+
     fn list_shards(&self) -> impl Iterator<Item = Shard> {
         (0..self.shard.count).map(|index| Shard { index, ..self.shard })
     }

@@ -41,10 +41,10 @@ pub(crate) struct Feed {
 
 /// Suppresses consecutive repetitions of one warning.
 #[derive(Default)]
-struct WarningLog(String);
+pub(crate) struct WarningLog(String);
 
 impl WarningLog {
-    fn log_error(&mut self, message: &str, error: &anyhow::Error) {
+    pub fn log_error(&mut self, message: &str, error: &anyhow::Error) {
         let error = format!("{error:#}");
         if self.0 != error {
             tracing::warn!(error, "{message}");

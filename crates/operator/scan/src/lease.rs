@@ -26,7 +26,7 @@ impl Timestamp {
     }
 
     /// Returns the larger of the two clocks' differences.
-    fn duration_since(self, earlier: Self) -> Duration {
+    pub(crate) fn duration_since(self, earlier: Self) -> Duration {
         let wall_duration = self.wall.duration_since(earlier.wall).unwrap_or_default();
         self.since_boot.saturating_sub(earlier.since_boot).max(wall_duration)
     }

@@ -21,6 +21,7 @@ mod mirror_link;
 mod query;
 mod query_ages;
 mod rate;
+mod relayed;
 mod routes;
 mod served_versions;
 mod server;

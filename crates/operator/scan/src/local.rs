@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::sync::watch;
 use tpir_protocol::feed::Shard;
-use tpir_protocol::lookup::{QueryRequest, Refusal};
+use tpir_protocol::lookup::{MetadataReply, MetadataRequest, QueryRequest, Refusal};
 use tpir_protocol::peer::ReplicaLoad;
 use tpir_scan_engine::{CountGuard, MatrixVersion, PartLayout, ScanMatrix};
 use tpir_table::{Hash, LayoutId, PerMatrix};
@@ -103,7 +103,7 @@ impl LocalShard {
     }
 
     /// Waits up to [`VERSION_TIMEOUT`] until `is_present` holds, unless no table is loaded.
-    pub async fn wait_until(&self, is_present: impl Fn(&VersionWindow) -> bool) {
+    async fn wait_until(&self, is_present: impl Fn(&VersionWindow) -> bool) {
         let is_done = |table: &Option<LoadedTable>| table.as_ref().is_none_or(|table| is_present(&table.window));
         if !is_done(&self.table.borrow()) {
             let _ = tokio::time::timeout(VERSION_TIMEOUT, self.table.subscribe().wait_for(is_done)).await;
@@ -115,6 +115,18 @@ impl LocalShard {
         self.wait_until(|window| window.newest().manifest.version >= version).await;
         self.read_table(|table| table.window.find_served_version(manifest_hash, version).cloned())
             .ok_or(Refusal::Unavailable)?
+    }
+
+    /// Waits briefly for the version that `request` names, if this server lacks it.
+    pub async fn create_metadata_reply(&self, request: &MetadataRequest) -> MetadataReply {
+        if let Some(manifest_hash) = &request.manifest_hash {
+            self.wait_until(|window| window.find_version(manifest_hash).is_some()).await;
+        }
+        let reply = self.read_table(|LoadedTable { window, .. }| {
+            let version = request.manifest_hash.map_or(Some(window.newest()), |hash| window.find_version(&hash));
+            Ok(window.create_metadata_update(version.ok_or(Refusal::VersionUnknown)?, request))
+        });
+        reply.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// Returns this shard's part of the answer.

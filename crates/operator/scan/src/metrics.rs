@@ -5,6 +5,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tpir_protocol::lookup::Refusal;
+use tpir_protocol::relay_link::LinkRefusal;
 use tpir_server_runtime::Node;
 
 const DURATION_BUCKETS_SECONDS: [f64; 10] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.5, 1.0, 2.5];
@@ -12,6 +13,8 @@ const DURATION_BUCKETS_SECONDS: [f64; 10] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2,
 #[derive(Clone)]
 pub(crate) struct Metrics {
     queries: Family<[(&'static str, &'static str); 1], Counter>,
+    relayed_queries: Family<[(&'static str, &'static str); 1], Counter>,
+    pub relay_links: Gauge,
     pub query_duration: Histogram,
     pub forwarded_queries: Counter,
     pub check_failures: Counter,
@@ -31,9 +34,15 @@ impl Metrics {
         Self {
             queries: node.register_metric(
                 "scan_queries",
-                "Client queries by outcome: answered, overloaded, unavailable, version_expired or version_unknown",
+                "Direct queries by outcome: answered, overloaded, unavailable, version_expired or version_unknown",
                 Family::default(),
             ),
+            relayed_queries: node.register_metric(
+                "scan_relayed_queries",
+                "Sealed queries by outcome: those of direct queries, unknown_key or invalid",
+                Family::default(),
+            ),
+            relay_links: register_gauge("scan_relay_links", "Open links from relays"),
             query_duration: node.register_metric(
                 "scan_query_duration_seconds",
                 "Time from receiving a client query to answering it",
@@ -62,13 +71,22 @@ impl Metrics {
     }
 
     pub fn count_query(&self, refusal: Option<Refusal>) {
-        let outcome = match refusal {
-            None => "answered",
-            Some(Refusal::Overloaded) => "overloaded",
-            Some(Refusal::Unavailable) => "unavailable",
-            Some(Refusal::VersionExpired) => "version_expired",
-            Some(Refusal::VersionUnknown) => "version_unknown",
-        };
-        self.queries.get_or_create(&[("outcome", outcome)]).inc();
+        self.queries.get_or_create(&[("outcome", name_outcome(refusal.map(LinkRefusal::Query)))]).inc();
+    }
+
+    pub fn count_relayed_query(&self, refusal: Option<LinkRefusal>) {
+        self.relayed_queries.get_or_create(&[("outcome", name_outcome(refusal))]).inc();
+    }
+}
+
+fn name_outcome(refusal: Option<LinkRefusal>) -> &'static str {
+    match refusal {
+        None => "answered",
+        Some(LinkRefusal::Query(Refusal::Overloaded)) => "overloaded",
+        Some(LinkRefusal::Query(Refusal::Unavailable)) => "unavailable",
+        Some(LinkRefusal::Query(Refusal::VersionExpired)) => "version_expired",
+        Some(LinkRefusal::Query(Refusal::VersionUnknown)) => "version_unknown",
+        Some(LinkRefusal::UnknownKey) => "unknown_key",
+        Some(LinkRefusal::Invalid) => "invalid",
     }
 }

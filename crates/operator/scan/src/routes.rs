@@ -10,19 +10,18 @@ use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use serde::Deserialize;
 use tpir_pir::{MAX_FAULT_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
 use tpir_protocol::advice::{ADVICE_HEADER, SUSPEND_PATH, Suspension};
+use tpir_protocol::encode;
 use tpir_protocol::lookup::{
     DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest,
     QUERY_PATH, QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServerStatus,
 };
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
-use tpir_protocol::{decode, encode};
 use tpir_scan_engine::CountGuard;
-use tpir_server_runtime::{GateFraction, PeerIdentity};
+use tpir_server_runtime::{GateFraction, PeerIdentity, Rejection, decode_request, read_request};
 use tpir_table::{Hash, MAX_GROUP_COUNT};
-use tpir_transport::{ClientId, NetError, read_body};
+use tpir_transport::ClientId;
 
 use crate::dispatch::Dispatcher;
 use crate::forward::MAX_BATCH_QUERY_COUNT;
@@ -33,8 +32,6 @@ use crate::served_versions::ServedVersions;
 const MAX_QUERY_BYTES: usize = MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES + MAX_ENVELOPE_BYTES;
 const MAX_PEER_REQUEST_BYTES: usize = MAX_BATCH_QUERY_COUNT * MAX_QUERY_BYTES;
 
-/// A status and its plain-text reason.
-type Rejection = (StatusCode, String);
 /// A body with its [`ADVICE_HEADER`].
 type AdvisedReply = ([(&'static str, String); 1], Bytes);
 type Outcome = Result<Bytes, Refusal>;
@@ -157,14 +154,7 @@ async fn handle_suspend(
 
 async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
     let request: MetadataRequest = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
-    if let Some(manifest_hash) = &request.manifest_hash {
-        dispatcher.local.wait_until(|window| window.find_version(manifest_hash).is_some()).await;
-    }
-    let reply: Option<MetadataReply> = dispatcher.local.read_table(|LoadedTable { window, .. }| {
-        let version = request.manifest_hash.map_or(Some(window.newest()), |hash| window.find_version(&hash));
-        Ok(window.create_metadata_update(version.ok_or(Refusal::VersionUnknown)?, &request))
-    });
-    let bytes = encode(&reply.unwrap_or(Err(Refusal::Unavailable)));
+    let bytes = encode(&dispatcher.local.create_metadata_reply(&request).await);
     Ok(match wait_for_link(&dispatcher, bytes.len()).await {
         Ok(()) => bytes,
         Err(refusal) => encode(&MetadataReply::Err(refusal)),
@@ -205,8 +195,7 @@ async fn handle_query(
         return Ok(add_advice(&dispatcher, gate_fraction, bytes.into()));
     }
     let ready_at = Instant::now();
-    dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
-    dispatcher.local.admission.record_answer(ready_at - received_at, ready_at);
+    dispatcher.record_answer(received_at, ready_at);
     let answer = TimedAnswer { bytes, client, ready_at, local: dispatcher.local.clone() };
     Ok(add_advice(&dispatcher, gate_fraction, Bytes::from_owner(answer)))
 }
@@ -240,7 +229,7 @@ async fn handle_forward(
 
 /// Reserves memory for `request`, which borrows from `body`, resolves its version and calls `compute`. Rejects a share
 /// whose length is not that version's.
-async fn serve_query(
+pub(crate) async fn serve_query(
     dispatcher: &Dispatcher,
     request: &QueryRequest<'_>,
     body: &Bytes,
@@ -273,15 +262,4 @@ async fn read_peer_request(dispatcher: &Dispatcher, peer: PeerIdentity, body: Bo
         return Err((StatusCode::FORBIDDEN, format!("this route is for {expected_peer}, not for {peer}")));
     }
     read_request(body, MAX_PEER_REQUEST_BYTES).await
-}
-
-async fn read_request(body: Body, max_bytes: usize) -> Result<Bytes, Rejection> {
-    read_body(body, max_bytes).await.map_err(|error| match error {
-        NetError::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()),
-        _ => (StatusCode::BAD_REQUEST, error.to_string()),
-    })
-}
-
-fn decode_request<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Rejection> {
-    decode(body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
 }

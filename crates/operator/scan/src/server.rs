@@ -12,7 +12,7 @@ use tpir_kernel::Kernel;
 use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
 use tpir_scan_engine::{Engine, EngineSettings};
-use tpir_server_runtime::{LoadController, Node};
+use tpir_server_runtime::{LinkHandler, LoadController, Node};
 
 use crate::admission::Admission;
 use crate::balance::Balancer;
@@ -26,6 +26,7 @@ use crate::local::{LoadedTable, LocalShard};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::mirror_link::MirrorLink;
+use crate::relayed::{RelayService, SealingKeys};
 use crate::routes::{create_router, get_status};
 use crate::state_files::StateFiles;
 
@@ -108,6 +109,12 @@ async fn serve(
         verifier: node.verifier().clone(),
         engine: Engine::start_with_device(settings, selection.device).context("cannot start the scan threads")?,
     };
+    let sealing_keys = Arc::<SealingKeys>::default();
+    if node.deployment().relay_ca_certificate_pem.is_some() {
+        tokio::spawn(
+            node.shutdown_token().run_until_cancelled_owned(sealing_keys.clone().follow_mirror(mirror.clone())),
+        );
+    }
     node.follow_root_of_mirror(move || mirror.get_client())?;
     let instance_id = rand::random();
     let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
@@ -151,12 +158,14 @@ async fn serve(
         state_files,
     });
     let router = create_router(dispatcher.clone());
+    let relay_service = RelayService::new(dispatcher.clone(), sealing_keys, max_delay);
+    let link_handler: LinkHandler = Box::new(move |stream| Box::pin(relay_service.clone().serve_link(stream)));
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);
         get_status(&dispatcher, None, None).range.is_some()
     });
     tokio::select! {
-        result = node.serve(router) => result,
+        result = node.serve_with_links(router, Some(link_handler)) => result,
         Ok(Some(error)) = feed_task => Err(error),
     }
 }

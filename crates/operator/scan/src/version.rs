@@ -45,9 +45,7 @@ impl Version {
         );
         let metadata = diffs.try_map(|matrix, diff| {
             let [old, new] = [current, &manifest].map(|manifest| &manifest.matrices[matrix]);
-            if (old.directory_hash, old.dictionary_hash, old.public_page_hash)
-                == (new.directory_hash, new.dictionary_hash, new.public_page_hash)
-            {
+            if old.has_same_metadata(new) {
                 return Ok(self.metadata[matrix].clone());
             }
             let mut content = self.metadata[matrix].content.clone();

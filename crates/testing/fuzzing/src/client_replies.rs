@@ -58,7 +58,7 @@ fn check_input(input: &[u8]) {
     }
 }
 
-fn create_honest_reply(request: &Request) -> Vec<u8> {
+pub(crate) fn create_honest_reply(request: &Request) -> Vec<u8> {
     match request.path {
         HEAD_PATH => encode_head_reply(),
         QUERY_PATH => {

@@ -56,6 +56,8 @@ impl Fixture {
             root_chain: Default::default(),
             publishers: vec!["publisher.invalid:1".into()],
             owner_ca_certificate_pem: String::new(),
+            relay_urls: Vec::new(),
+            relay_ca_certificate_pem: None,
             operators: OperatorId::all().map(describe_operator).collect(),
         };
         Self { record, row, metadata, state, signer, manifest, deployment }

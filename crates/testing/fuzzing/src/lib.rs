@@ -7,7 +7,9 @@ mod files;
 mod fixture;
 mod manifests;
 mod messages;
+mod relay_replies;
 mod rows;
+mod sealed_queries;
 mod search_pages;
 mod snapshots;
 mod versions;
@@ -30,6 +32,9 @@ pub const TARGETS: &[Target] = &[
     compression::PACKED_BYTES,
     versions::VERSIONS,
     client_replies::CLIENT_REPLIES,
+    relay_replies::RELAY_REPLIES,
+    sealed_queries::SEALED_QUERIES,
+    sealed_queries::ANNOUNCEMENTS,
     search_pages::SEARCH_PAGES,
     snapshots::SNAPSHOTS,
     snapshots::SEGMENT_FILES,

@@ -7,7 +7,10 @@ use futures::{TryStreamExt, stream};
 use http_body_util::Full;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tpir_protocol::{decode, deployment, edit, encode, feed, lookup, peer, replication};
+use tpir_pir::OperatorId;
+use tpir_protocol::{
+    decode, deployment, edit, encode, feed, injected_faults, lookup, peer, relay, relay_link, replication, sealing,
+};
 use tpir_table::{MatrixId, PerMatrix};
 use tpir_transport::{create_frame_body, read_body, read_frames};
 
@@ -23,7 +26,19 @@ pub(crate) const BINARY_MESSAGES: Target = Target {
         let (manifest, metadata) = (FIXTURE.manifest.signed(), PerMatrix::from_fn(|_| FIXTURE.metadata.clone()));
         let endpoints = vec![lookup::Endpoint { address: "scan.invalid:1".into(), weight: 1 }];
         let (matrix, kind, hash) = (MatrixId::Index, lookup::QueryKind::Quorum { is_resend: true }, [1; 32]);
+        let context = sealing::QueryContext { version: 1, manifest_hash: hash, matrix, is_full: false, share_count: 1 };
+        let (sealed, range) =
+            (sealing::SealedQuery { key_id: hash, ciphertext: &[1; 24] }, FIXTURE.create_status().range);
+        let members = OperatorId::all().take(5).map(|id| (id, sealed)).collect();
         vec![
+            encode(&relay::RelayedQuery { context, answer_bytes: 1, needs_view: true, members }),
+            encode(&relay_link::LinkRequest::Query { id: 1, context, is_resend: false, sealed }),
+            encode(&relay_link::LinkReply::Answer { id: 1, nonce: [1; 16], padded_answers: &[1; 24] }),
+            encode(&relay_link::LinkReply::Status(relay_link::ReplicaStatus {
+                range,
+                key_ids: vec![hash],
+                ..Default::default()
+            })),
             encode(&lookup::HeadReply { status: FIXTURE.create_status(), root_chain: Default::default(), endpoints }),
             encode(&lookup::MetadataRequest {
                 matrix,
@@ -85,6 +100,8 @@ fn check_binary_message(input: &[u8]) {
     check_round_trips! {
         lookup::HeadReply, lookup::MetadataRequest, lookup::MetadataReply, lookup::QueryRequest, lookup::QueryReply,
         feed::LoadRequest, feed::LoadHeader, feed::LoadChunk, feed::PollRequest, feed::PollReply,
+        relay::ViewReply, relay::KeyList, relay::RelayedQuery, relay::RelayedReply, relay_link::LinkRequest,
+        relay_link::LinkReply, sealing::SealingKeyReply, injected_faults::InjectedFaults,
         peer::Heartbeat, Vec<lookup::QueryRequest>, Vec<lookup::QueryOutcome>,
         replication::HeadRequest, replication::HeadReply, replication::SourceStatus, replication::VersionsRequest,
         replication::VersionsReply, replication::EncodedVersion, replication::SnapshotHeader,

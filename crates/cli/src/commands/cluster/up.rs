@@ -59,6 +59,9 @@ struct LayoutArguments {
     /// Scan servers for each shard.
     #[arg(long = "replicas", value_name = "COUNT", default_value = "1")]
     replica_count: NonZeroU8,
+    /// Relays, through which readers then look up. With 0, readers contact the operators.
+    #[arg(long = "relays", value_name = "COUNT", default_value = "2", env = "TPIR_CLUSTER_RELAYS")]
+    relay_count: u8,
     /// The first of the cluster's consecutive ports [default: the first free range from 7700].
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -74,7 +77,7 @@ struct LayoutArguments {
     /// Where to scan: auto (the CPU), cpu, or a GPU such as cuda:0 [default: auto].
     #[arg(long, env = "TPIR_CLUSTER_DEVICE")]
     device: Option<DeviceName>,
-    /// Serve the browser URLs over TLS, for `tpir bench --browser`. Real browsers do not trust the certificates.
+    /// Serve the browser and relay URLs over TLS, for `tpir bench --browser`. Real browsers do not trust the certificates.
     #[arg(long = "browser-tls")]
     has_browser_tls: bool,
 }
@@ -120,6 +123,7 @@ fn create_cluster(directory: PathBuf, layout: LayoutArguments) -> Result<Cluster
         mut table_source,
         shard_count,
         replica_count,
+        relay_count,
         base_port,
         host,
         scan_thread_count,
@@ -140,6 +144,7 @@ fn create_cluster(directory: PathBuf, layout: LayoutArguments) -> Result<Cluster
     let options = ClusterOptions {
         shard_count,
         replica_count,
+        relay_count,
         host,
         base_port,
         scan_thread_count,

@@ -4,14 +4,16 @@ use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use http::Method;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
+use super::exchange::await_reply;
 use super::floor_file::FloorFile;
 use super::lookup_queue::LookupQueue;
 use super::process_local::ProcessLocal;
@@ -20,7 +22,10 @@ use super::root_directory::RootDirectory;
 use super::stall_monitor::StallMonitor;
 use super::worker::{extend_timeout, run_before_deadline, run_with_margin};
 use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
-use crate::sans_io::{Exchange, ExchangeEvent, Floor, Planner, PlannerStep, Reader, Request, RootRecord, Session};
+use crate::sans_io::{
+    EndpointPolicy, Exchange, ExchangeEvent, Floor, InvalidConfig, Planner, PlannerStep, Reader, RelayExchange,
+    RelayRequest, Request, RootRecord, Session,
+};
 use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
 
 /// The time that [`Client::get`] allows for decoding a record, besides [`FetchedRow::compute_decoding_delay`]. Decoding
@@ -30,9 +35,6 @@ const DECODING_TIMEOUT: Duration = Duration::from_millis(20);
 const DECODING_MARGIN: Duration = Duration::from_millis(1);
 /// The floor is stored within the lookup's timeout, or within this time if less remains.
 const MIN_STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
-const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
-const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A reader of one table. Clones share the connections and the floor. Lookups run inside a tokio runtime.
 #[derive(Clone)]
@@ -241,6 +243,9 @@ impl Client {
                 PlannerStep::Send(exchange) => {
                     request_tasks.spawn(shared.clone().run_exchange(exchange, event_sender.clone()));
                 }
+                PlannerStep::SendToRelay(exchange) => {
+                    request_tasks.spawn(shared.clone().run_relay_exchange(exchange, event_sender.clone()));
+                }
                 PlannerStep::WaitUntil(time) => {
                     let mut next_event = timeout_at(*clock_origin + time, events.recv()).await.ok().flatten();
                     while let Some(event) = next_event {
@@ -320,7 +325,7 @@ impl Shared {
 
     fn recreate_in_child(&self) -> Self {
         let Self { config, options, root_snapshot, transport, root_directory, clock_origin, .. } = self;
-        let session = Session::new(config, options.endpoint_policy).expect("the parent has validated `config`");
+        let session = create_session(config, options.endpoint_policy).expect("the parent has validated `config`");
         let record = root_snapshot.load_full();
         session.import_root_records(std::slice::from_ref(&*record)).expect("the parent has exported this record");
         let root_directory = root_directory.as_ref().map(RootDirectory::recreate_in_child);
@@ -329,7 +334,7 @@ impl Shared {
 
     async fn run_exchange(self: Arc<Self>, mut exchange: Exchange, event_sender: mpsc::UnboundedSender<ExchangeEvent>) {
         self.update_transport();
-        let result = self.await_reply(&mut exchange).await;
+        let result = self.await_operator(&mut exchange).await;
         match &result {
             Err(NetError::Rejected { .. }) => exchange.record_rejection(self.clock_origin.elapsed()),
             Err(NetError::RateLimited { retry_after }) => {
@@ -364,34 +369,48 @@ impl Shared {
         directory.save_record(&self.session).await
     }
 
-    async fn await_reply(&self, exchange: &mut Exchange) -> Result<Bytes, NetError> {
+    async fn await_operator(&self, exchange: &mut Exchange) -> Result<Bytes, NetError> {
         let &Request { operator, ref endpoint, path, ref body, max_reply_bytes, .. } = exchange.get_request();
-        let (endpoint, sent_at) = (endpoint.clone(), Instant::now());
-        let mut revisions = self.transport_revision.subscribe();
-        let mut received_bytes = self.transport.count_received_bytes(operator, &endpoint);
-        let mut reply = self.transport.post(operator, &endpoint, path, body.clone(), max_reply_bytes);
-        let mut check_interval = FIRST_PROGRESS_CHECK_DELAY;
-        while exchange.is_permitted() {
-            tokio::select! {
-                biased;
-                _ = revisions.changed() => continue,
-                result = &mut reply => {
-                    let TransportReply { body, advice } = result?;
-                    advice.inspect(|header| exchange.record_advice(header, self.clock_origin.elapsed()));
-                    return Ok(body);
-                }
-                () = sleep(check_interval) => check_interval = MAX_PROGRESS_CHECK_INTERVAL.min(sent_at.elapsed() / 8),
-            }
-            let previous_bytes =
-                mem::replace(&mut received_bytes, self.transport.count_received_bytes(operator, &endpoint));
-            let now = self.clock_origin.elapsed();
-            exchange.record_bytes(received_bytes.abs_diff(previous_bytes), now);
-            if now >= exchange.get_deadline() {
-                return Err(NetError::Transport(format!("no complete reply within {:?}", sent_at.elapsed())));
-            }
-        }
-        Err(NetError::Transport("the operator has been removed, or has replied with status 429".into()))
+        let (endpoint, body, revisions) = (endpoint.clone(), body.clone(), self.transport_revision.subscribe());
+        let send_request = || self.transport.post(operator, &endpoint, path, body, max_reply_bytes);
+        let count_bytes = || self.transport.count_received_bytes(operator, &endpoint);
+        let TransportReply { body, advice } =
+            await_reply(exchange, send_request, count_bytes, revisions, self.clock_origin).await?;
+        advice.inspect(|header| exchange.record_advice(header, self.clock_origin.elapsed()));
+        Ok(body)
     }
+
+    async fn run_relay_exchange(
+        self: Arc<Self>,
+        mut exchange: RelayExchange,
+        event_sender: mpsc::UnboundedSender<ExchangeEvent>,
+    ) {
+        // The lookup may just have learned a root document from the relay's view.
+        self.update_transport();
+        let result = self.await_relay(&mut exchange).await;
+        if let Err(NetError::RateLimited { retry_after }) = &result {
+            exchange.record_rate_limit(retry_after.as_deref(), self.clock_origin.elapsed());
+        }
+        let RelayRequest { base_url, path, .. } = exchange.get_request();
+        let result = result.inspect_err(|error| tracing::debug!(?base_url, path, %error, "request to a relay failed"));
+        _ = event_sender.send(exchange.finish(result.ok(), self.clock_origin.elapsed()));
+        _ = self.save_root_record().await;
+    }
+
+    async fn await_relay(&self, exchange: &mut RelayExchange) -> Result<Bytes, NetError> {
+        let &RelayRequest { ref base_url, ref path, ref body, max_reply_bytes } = exchange.get_request();
+        let builder = http::Request::builder().method(if body.is_some() { Method::POST } else { Method::GET });
+        let request = builder.uri(format!("{base_url}{path}")).body(body.clone().unwrap_or_default())?;
+        let (base_url, revisions) = (base_url.clone(), self.transport_revision.subscribe());
+        let send_request = || self.transport.fetch_from_relay(&base_url, request, max_reply_bytes);
+        let count_bytes = || self.transport.count_relay_bytes(&base_url);
+        Ok(await_reply(exchange, send_request, count_bytes, revisions, self.clock_origin).await?.body)
+    }
+}
+
+/// Returns a session that uses the relays of `config`, with the system's wall clock.
+pub(super) fn create_session(config: &ClientConfig, policy: EndpointPolicy) -> Result<Session, InvalidConfig> {
+    Session::with_relays(config, policy, Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()))
 }
 
 fn generate_seed() -> [u8; 32] {

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use tpir_files::ConfigError;
 use tpir_pir::OperatorId;
+use tpir_transport::browser::RelayTls;
 use tpir_transport::{TlsClientConfig, TlsError, Traffic};
 
+use super::client::create_session;
 use super::floor_file::FloorFile;
 use super::root_directory::RootDirectory;
 use super::{Client, HttpTransport, Transport};
-use crate::sans_io::{InvalidConfig, LookupOptions, Session};
+use crate::sans_io::{InvalidConfig, LookupOptions};
 use crate::{ClientConfig, EndpointPolicy, Trust};
 
 const DEFAULT_MAX_CONCURRENT_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
@@ -25,6 +27,8 @@ pub enum ClientError {
     InvalidConfig(#[from] InvalidConfig),
     #[error("operator {operator} has an unusable `ca_certificate_pem`")]
     Tls { operator: OperatorId, source: TlsError },
+    #[error("`relay_ca_certificate_pem` is unusable")]
+    RelayTls(#[source] TlsError),
     #[error("cannot read the version floor: {0}")]
     FloorStorage(String),
 }
@@ -66,6 +70,7 @@ pub struct ClientFactory {
     config: Arc<ClientConfig>,
     configured_trust: Trust,
     tls_configs: Arc<[TlsClientConfig]>,
+    relay_tls: RelayTls,
 }
 
 impl ClientFactory {
@@ -76,6 +81,7 @@ impl ClientFactory {
         });
         Ok(Self {
             tls_configs: tls_configs.collect::<Result<_, _>>()?,
+            relay_tls: RelayTls::new(config.relay_ca_certificate_pem.as_deref()).map_err(ClientError::RelayTls)?,
             configured_trust: Trust::from_config(config)?,
             config: Arc::new(config.clone()),
         })
@@ -83,12 +89,12 @@ impl ClientFactory {
 
     /// Creates a transport with no connections that adds its TCP payload bytes to `traffic`.
     pub fn create_transport(&self, traffic: Arc<Traffic>) -> HttpTransport {
-        HttpTransport::new(self.configured_trust.clone(), self.tls_configs.clone(), traffic)
+        HttpTransport::new(self.configured_trust.clone(), self.tls_configs.clone(), self.relay_tls.clone(), traffic)
     }
 
     /// Creates a client that knows no version. It uses `options.floor_file`, not the configuration's.
     pub fn create_client(&self, transport: Arc<dyn Transport>, options: ClientOptions) -> Result<Client, ClientError> {
-        let session = Session::new(&self.config, options.endpoint_policy)?;
+        let session = create_session(&self.config, options.endpoint_policy)?;
         let open_storage = |path: &PathBuf| {
             let floor_file = FloorFile::new(path.clone(), self.config.table_id)?;
             let floor = floor_file.read_version()?;

@@ -1,6 +1,7 @@
 //! The tokio driver of [`crate::sans_io`].
 
 mod client;
+mod exchange;
 mod factory;
 mod floor_file;
 mod lookup_queue;

@@ -1,4 +1,4 @@
-//! Delivery of requests to operators.
+//! Delivery of requests to operators and relays.
 
 use std::collections::HashSet;
 use std::process;
@@ -12,11 +12,12 @@ use http::StatusCode;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{self, Handle};
 use tokio::time::sleep;
-use tpir_pir::OperatorId;
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
 use tpir_table::Hash;
+use tpir_transport::browser::RelayTls;
 use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic, read_body};
 
 use super::process_local::ProcessLocal;
@@ -27,6 +28,8 @@ use crate::sans_io::Request;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A connection that fails sooner keeps its client, which limits the rate of new attempts.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(1);
+/// The index of the relays' connections in a [`ConnectionPool`].
+const RELAY_POOL_INDEX: usize = OPERATOR_COUNT;
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A reply with a 2xx status.
@@ -82,6 +85,22 @@ pub trait Transport: Send + Sync {
         0
     }
 
+    /// Sends `request`, whose URI starts with `base_url`, to a relay, and returns a successful reply as [`Self::post`] does.
+    /// A wrapper should forward it, since the default fails and so leaves the client only the direct path.
+    fn fetch_from_relay<'a>(
+        &'a self,
+        _base_url: &'a str,
+        _request: http::Request<Bytes>,
+        _max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        Box::pin(async { Err(NetError::InvalidRequest("this transport does not support relays".into())) })
+    }
+
+    /// Like [`Self::count_received_bytes`], for the relay at `base_url`.
+    fn count_relay_bytes(&self, _base_url: &str) -> u64 {
+        0
+    }
+
     /// Receives the operators' CAs and the revoked keys whenever the client has learned newer ones than its
     /// configuration has. A wrapper forwards it; otherwise it keeps accepting revoked servers.
     fn update_trust(&self, trust: &Trust);
@@ -92,6 +111,7 @@ pub struct HttpTransport {
     pool: ProcessLocal<ConnectionPool>,
     /// Replaced only under the pool's `trust_lock`. A child process reads it without a lock.
     trust: ArcSwap<TransportTrust>,
+    relay_tls: RelayTls,
     traffic: Arc<Traffic>,
 }
 
@@ -108,7 +128,7 @@ struct ConnectionPool {
     /// Locked before `connections`.
     trust_lock: RwLock<()>,
     revocations: Revocations,
-    /// Indexed by [`OperatorId::index`].
+    /// Indexed by [`OperatorId::index`], or by [`RELAY_POOL_INDEX`].
     connections: Vec<Mutex<Vec<Connection>>>,
 }
 
@@ -117,12 +137,14 @@ impl ConnectionPool {
         Self {
             trust_lock: RwLock::default(),
             revocations: Revocations::new(trust.revoked_keys.iter().copied()),
-            connections: trust.tls_configs.iter().map(|_| Mutex::default()).collect(),
+            connections: (0..=RELAY_POOL_INDEX).map(|_| Mutex::default()).collect(),
         }
     }
 }
 
 struct Connection {
+    /// An operator's `host:port`, or a relay's base URL.
+    endpoint: String,
     client: HttpClient,
     /// A connection makes progress only while its runtime runs, and only one process may use its keys.
     owner: Owner,
@@ -132,7 +154,7 @@ struct Connection {
 
 impl Connection {
     fn is_usable_for(&self, endpoint: &str, owner: Owner) -> bool {
-        self.owner == owner && self.client.address() == endpoint
+        self.owner == owner && self.endpoint == endpoint
     }
 
     /// A successor gets a client of its own, so that its bytes are no progress for the requests that remain here.
@@ -162,39 +184,91 @@ async fn wait_for_silence(client: &HttpClient, timeout: Duration) -> NetError {
 }
 
 impl HttpTransport {
-    pub(super) fn new(trust: Trust, tls_configs: Arc<[TlsClientConfig]>, traffic: Arc<Traffic>) -> Self {
+    pub(super) fn new(
+        trust: Trust,
+        tls_configs: Arc<[TlsClientConfig]>,
+        relay_tls: RelayTls,
+        traffic: Arc<Traffic>,
+    ) -> Self {
         let Trust { root, operators, operators_serial } = trust;
         let revoked_keys = root.revoked_node_keys.iter().copied().collect();
         let trust = TransportTrust { operators, operators_serial, tls_configs, revoked_keys };
-        Self { pool: ProcessLocal::new(ConnectionPool::new(&trust)), trust: ArcSwap::from_pointee(trust), traffic }
+        Self {
+            pool: ProcessLocal::new(ConnectionPool::new(&trust)),
+            trust: ArcSwap::from_pointee(trust),
+            relay_tls,
+            traffic,
+        }
     }
 
     fn get_pool(&self) -> Arc<ConnectionPool> {
         self.pool.get_or_recreate(|_| ConnectionPool::new(&self.trust.load()))
     }
 
-    fn get_http_client(&self, operator: OperatorId, endpoint: &str) -> HttpClient {
+    fn get_http_client(&self, pool_index: usize, endpoint: &str) -> Result<HttpClient, NetError> {
         let now = Instant::now();
         let pool = self.get_pool();
         let _trust_guard = pool.trust_lock.read();
         // Least recently used first. The bound matters when a liar keeps advertising new addresses.
-        let mut connections = pool.connections[operator.index()].lock();
+        let mut connections = pool.connections[pool_index].lock();
         let owner = get_current_owner();
         let index = connections.iter().position(|connection| connection.is_usable_for(endpoint, owner));
         let connection =
-            index.map(|index| connections.remove(index)).filter(|connection| !connection.needs_successor());
-        let connection = connection.unwrap_or_else(|| {
-            let tls = self.trust.load().tls_configs[operator.index()].clone().with_revocations(&pool.revocations);
-            let client = HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone());
-            Connection { client, owner, created_at: now, used_at: now }
-        });
+            match index.map(|index| connections.remove(index)).filter(|connection| !connection.needs_successor()) {
+                Some(connection) => connection,
+                None => {
+                    let client = self.create_http_client(&pool, pool_index, endpoint)?;
+                    Connection { endpoint: endpoint.into(), client, owner, created_at: now, used_at: now }
+                }
+            };
         let client = connection.client.clone();
         connections.retain(|connection| now.duration_since(connection.used_at) < IDLE_TIMEOUT);
         if connections.len() == MAX_ENDPOINT_COUNT {
             connections.remove(0);
         }
         connections.push(Connection { used_at: now, ..connection });
-        client
+        Ok(client)
+    }
+
+    fn create_http_client(
+        &self,
+        pool: &ConnectionPool,
+        pool_index: usize,
+        endpoint: &str,
+    ) -> Result<HttpClient, NetError> {
+        if pool_index == RELAY_POOL_INDEX {
+            return self.relay_tls.create_client(endpoint, self.traffic.clone());
+        }
+        let tls = self.trust.load().tls_configs[pool_index].clone().with_revocations(&pool.revocations);
+        Ok(HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone()))
+    }
+
+    async fn send_request(
+        &self,
+        pool_index: usize,
+        endpoint: &str,
+        request: http::Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> Result<TransportReply, NetError> {
+        let client = self.get_http_client(pool_index, endpoint)?;
+        let idle_timeout = Request::compute_idle_timeout(request.body().len());
+        let result = tokio::select! {
+            biased;
+            result = TransportReply::fetch(&client, request, max_reply_bytes) => result,
+            error = wait_for_silence(&client, idle_timeout) => Err(error),
+        };
+        result.map_err(|error| match error {
+            NetError::Connect { address, .. } if client.was_handshake_reset() => NetError::Rejected { address },
+            error => error,
+        })
+    }
+
+    fn count_connection_bytes(&self, pool_index: usize, endpoint: &str) -> u64 {
+        let pool = self.get_pool();
+        let connections = pool.connections[pool_index].lock();
+        let owner = get_current_owner();
+        let connection = connections.iter().find(|connection| connection.is_usable_for(endpoint, owner));
+        connection.map_or(0, |connection| connection.client.count_received_bytes())
     }
 }
 
@@ -208,27 +282,25 @@ impl Transport for HttpTransport {
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
-            let (client, idle_timeout) =
-                (self.get_http_client(operator, endpoint), Request::compute_idle_timeout(body.len()));
-            let request = http::Request::post(path).body(body)?;
-            let result = tokio::select! {
-                biased;
-                result = TransportReply::fetch(&client, request, max_reply_bytes) => result,
-                error = wait_for_silence(&client, idle_timeout) => Err(error),
-            };
-            result.map_err(|error| match error {
-                NetError::Connect { address, .. } if client.was_handshake_reset() => NetError::Rejected { address },
-                error => error,
-            })
+            self.send_request(operator.index(), endpoint, http::Request::post(path).body(body)?, max_reply_bytes).await
         })
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
-        let pool = self.get_pool();
-        let connections = pool.connections[operator.index()].lock();
-        let owner = get_current_owner();
-        let connection = connections.iter().find(|connection| connection.is_usable_for(endpoint, owner));
-        connection.map_or(0, |connection| connection.client.count_received_bytes())
+        self.count_connection_bytes(operator.index(), endpoint)
+    }
+
+    fn fetch_from_relay<'a>(
+        &'a self,
+        base_url: &'a str,
+        request: http::Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        Box::pin(self.send_request(RELAY_POOL_INDEX, base_url, request, max_reply_bytes))
+    }
+
+    fn count_relay_bytes(&self, base_url: &str) -> u64 {
+        self.count_connection_bytes(RELAY_POOL_INDEX, base_url)
     }
 
     /// Several clients may share this transport, so it ignores whatever is older than what it has.

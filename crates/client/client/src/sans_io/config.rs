@@ -16,6 +16,8 @@ pub enum InvalidConfig {
     InvalidBrowserUrl(#[from] BrowserUrlError),
     #[error("`root_chain` does not match `table_id` and `publisher_key`: {0}")]
     RootChain(String),
+    #[error("`direct_fallback = false` needs `relay_urls`, and a client that supports relays")]
+    NoPath,
 }
 
 /// Returns each operator's pool, in order of id.

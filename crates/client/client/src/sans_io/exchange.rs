@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::relayed::RelayEvent;
 use super::{Event, Request, Session};
 
 /// Fewer bytes are no progress: a server that withholds its reply still acknowledges a ping each second.
@@ -15,21 +16,48 @@ pub struct Exchange {
     request: Request,
     session: Session,
     lookup_index: usize,
-    started_at: Duration,
+    progress: Progress,
+}
+
+/// When a request started, and when its reply last advanced.
+pub(super) struct Progress {
+    pub(super) started_at: Duration,
     progress_at: Duration,
     bytes_since_progress: u64,
 }
 
 /// The result of an [`Exchange`], for [`super::Planner::handle_event`]. It may be dropped if the operation has ended.
-pub struct ExchangeEvent {
-    pub(super) lookup_index: usize,
-    pub(super) event: Event,
+pub struct ExchangeEvent(pub(super) ExchangeEventKind);
+
+pub(super) enum ExchangeEventKind {
+    Operator { lookup_index: usize, event: Event },
+    Relay(RelayEvent),
+}
+
+impl Progress {
+    pub(super) fn new(now: Duration) -> Self {
+        Self { started_at: now, progress_at: now, bytes_since_progress: 0 }
+    }
+
+    /// Returns whether enough bytes have arrived to count as progress.
+    pub(super) fn record_bytes(&mut self, byte_count: u64, now: Duration) -> bool {
+        self.bytes_since_progress += byte_count;
+        let has_progressed = self.bytes_since_progress >= MIN_PROGRESS_BYTES;
+        if has_progressed {
+            (self.progress_at, self.bytes_since_progress) = (now, 0);
+        }
+        has_progressed
+    }
+
+    pub(super) fn compute_deadline(&self, idle_timeout: Duration, timeout: Duration) -> Duration {
+        (self.progress_at + idle_timeout).min(self.started_at.saturating_add(timeout))
+    }
 }
 
 impl Exchange {
     /// For a request of [`Session::prepare`]. A [`super::Planner`] creates its own exchanges.
     pub fn new(session: Session, request: Request, now: Duration) -> Self {
-        Self { request, session, lookup_index: 0, started_at: now, progress_at: now, bytes_since_progress: 0 }
+        Self { request, session, lookup_index: 0, progress: Progress::new(now) }
     }
 
     pub(super) fn with_lookup_index(self, lookup_index: usize) -> Self {
@@ -42,9 +70,7 @@ impl Exchange {
 
     /// Records that `byte_count` more bytes have arrived from the endpoint, which may postpone the deadline.
     pub fn record_bytes(&mut self, byte_count: u64, now: Duration) {
-        self.bytes_since_progress += byte_count;
-        if self.bytes_since_progress >= MIN_PROGRESS_BYTES {
-            (self.progress_at, self.bytes_since_progress) = (now, 0);
+        if self.progress.record_bytes(byte_count, now) {
             self.session.handle_progress(&self.request.context, now);
         }
     }
@@ -65,7 +91,7 @@ impl Exchange {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        (self.progress_at + self.request.idle_timeout).min(self.started_at.saturating_add(self.request.timeout))
+        self.progress.compute_deadline(self.request.idle_timeout, self.request.timeout)
     }
 
     /// See [`Session::is_request_permitted`].
@@ -76,6 +102,6 @@ impl Exchange {
     /// `body` is `None` unless a complete reply with status 200 has arrived.
     pub fn finish(self, body: Option<Bytes>, now: Duration) -> ExchangeEvent {
         let event = self.session.handle_reply(self.request.context, body, now);
-        ExchangeEvent { lookup_index: self.lookup_index, event }
+        ExchangeEvent(ExchangeEventKind::Operator { lookup_index: self.lookup_index, event })
     }
 }

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod holding;
+mod relayed;
 mod versions;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use tpir_pir::Quorum;
 use tpir_table::{MatrixId, VerifiedManifest};
 
 use self::holding::Hold;
+pub(super) use self::relayed::RowRequirements;
 use super::attempt::Attempt;
 use super::backlog::BacklogState;
 use super::fetched_row::FetchedRow;
@@ -105,6 +107,10 @@ pub struct Lookup {
     needs_all_heads: bool,
     /// The session's revision at which this lookup last checked its manifests.
     trust_revision: u32,
+    /// Whether a relayed fetch supplies the row.
+    is_relayed: bool,
+    /// How long the relays accept no request, if they have refused this lookup.
+    relay_retry_delay: Duration,
 }
 
 enum Phase {
@@ -207,6 +213,8 @@ impl Lookup {
             backlog_state: BacklogState::Outside,
             needs_all_heads: false,
             trust_revision: 0,
+            is_relayed: false,
+            relay_retry_delay: Duration::ZERO,
             rng,
         }
     }
@@ -285,6 +293,10 @@ impl Lookup {
 
     fn advance_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
         let phase = self.discard_untrusted_work(phase);
+        if self.is_relayed && matches!(phase, Phase::ChoosingVersion) {
+            self.check_deadline(now)?;
+            return Ok((phase, Some(Step::WaitUntil(self.deadline))));
+        }
         if phase.get_result().is_none() && !matches!(phase, Phase::CollectingEvidence { .. } | Phase::Refused(_)) {
             if let Some(next_phase) = self.verify_attempts(now)? {
                 return Ok((next_phase, None));
@@ -335,9 +347,12 @@ impl Lookup {
             }
             Phase::Refused(reason) => {
                 let reason = self.session.lock().explain_refusal(reason);
-                let is_transient = matches!(reason, RefusalReason::Overloaded | RefusalReason::Unavailable(_));
-                let retry_after =
-                    is_transient.then(|| self.compute_rate_limit_delay(now) + self.rng.random_range(RETRY_AFTER_RANGE));
+                let is_transient = matches!(
+                    reason,
+                    RefusalReason::Overloaded | RefusalReason::Unavailable(_) | RefusalReason::RelaysFailed(_)
+                );
+                let min_delay = self.compute_rate_limit_delay(now).max(self.relay_retry_delay);
+                let retry_after = is_transient.then(|| min_delay + self.rng.random_range(RETRY_AFTER_RANGE));
                 self.finish(Err(Refusal { reason, attempt_count: self.attempt_count, retry_after }))
             }
         })

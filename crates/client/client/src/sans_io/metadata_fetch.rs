@@ -69,13 +69,7 @@ impl SessionState {
 
         let manifest_hash = target.map(VerifiedManifest::hash);
         let base_hashes = base_manifest.map(|manifest| &manifest.matrices[matrix]);
-        let body = encode(&MetadataRequest {
-            matrix,
-            manifest_hash,
-            directory_hash: base_hashes.map(|base| base.directory_hash),
-            dictionary_hash: base_hashes.and_then(|base| base.dictionary_hash),
-            public_page_hash: base_hashes.and_then(|base| base.public_page_hash),
-        });
+        let body = encode(&MetadataRequest::new(matrix, manifest_hash, base_hashes));
         let kind = RequestKind::Metadata { matrix, manifest_hash, base: base.map(|base| base.metadata) };
         let round = round.get_or_insert_with(|| Round::new(self.allocate_round_id(), Purpose::Metadata, now));
         let request = Request::new(self.create_context(source, &[], round.id(), kind, rng, now), body.into());

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tpir_table::INDEX_KEY_PREFIX;
 
+use super::exchange::ExchangeEventKind;
 use super::floor::Reservation;
+use super::relayed::{RelayExchange, RelayedFetch, RelayedStep};
 use super::title_search::count_lookups;
 use super::{
     Exchange, ExchangeEvent, FetchedRow, Floor, Lookup, LookupOptions, PUBLIC_PAGE_KEY, SearchKeys, Session, Step,
@@ -39,6 +41,8 @@ pub struct Reader {
 pub enum PlannerStep {
     /// Start the request without waiting for it.
     Send(Exchange),
+    /// Start the request to a relay without waiting for it. Only a session from [`Session::with_relays`] has this step.
+    SendToRelay(RelayExchange),
     /// Wait until this time or until the next event, whichever is first.
     WaitUntil(Duration),
     /// See [`Step::PersistFloor`].
@@ -68,6 +72,8 @@ pub struct Planner {
     lookup_count: usize,
     /// A search or another group takes longer than a lookup, so concurrent lookups would overtake every repetition of it.
     reservation: Option<Arc<Reservation>>,
+    /// `None` if the session has no relays.
+    relayed_fetch: Option<RelayedFetch>,
 }
 
 enum RoundKind {
@@ -92,21 +98,25 @@ impl Reader {
         let key = if pin.is_some() || str::from_utf8(key).is_ok() { key } else { &[] };
         let lookup = self.create_lookup(key, min_version, now);
         let lookup = if let Some(pin) = pin { lookup.with_pin(pin) } else { lookup };
-        self.create_planner(RoundKind::Record, vec![(lookup, LookupState::Running)])
+        let mut planner = self.create_planner(RoundKind::Record);
+        planner.set_lookups(vec![lookup]);
+        planner
     }
 
     pub fn start_search(&self, now: Duration) -> Planner {
-        let mut planner = self.create_planner(RoundKind::PublicPage, Vec::new());
+        let mut planner = self.create_planner(RoundKind::PublicPage);
         planner.reservation = Some(Arc::new(self.floor.create_reservation(now, now)));
         planner.start_round(&[PUBLIC_PAGE_KEY], now);
         planner
     }
 
-    fn create_planner(&self, round_kind: RoundKind, lookups: Vec<(Lookup, LookupState)>) -> Planner {
+    fn create_planner(&self, round_kind: RoundKind) -> Planner {
+        let is_search = !matches!(round_kind, RoundKind::Record);
         Planner {
+            relayed_fetch: RelayedFetch::start(&self.session, is_search, self.generate_seed),
             reader: self.clone(),
             round_kind,
-            lookups,
+            lookups: Vec::new(),
             pin: VersionPin::default(),
             choices: Vec::new(),
             lookup_count: 0,
@@ -141,9 +151,15 @@ impl Planner {
     }
 
     /// Records the reply to one of this operation's requests. Poll afterwards.
-    pub fn handle_event(&mut self, ExchangeEvent { lookup_index, event }: ExchangeEvent) {
-        if let Some((lookup, _)) = self.lookups.get_mut(lookup_index) {
-            lookup.handle_event(event);
+    pub fn handle_event(&mut self, ExchangeEvent(event): ExchangeEvent) {
+        match (event, &mut self.relayed_fetch) {
+            (ExchangeEventKind::Operator { lookup_index, event }, _) => {
+                if let Some((lookup, _)) = self.lookups.get_mut(lookup_index) {
+                    lookup.handle_event(event);
+                }
+            }
+            (ExchangeEventKind::Relay(event), Some(fetch)) => fetch.handle_event(event),
+            (ExchangeEventKind::Relay(_), None) => {}
         }
     }
 
@@ -173,11 +189,40 @@ impl Planner {
 
     fn start_round(&mut self, keys: &[impl AsRef<[u8]>], now: Duration) {
         let lookups = keys.iter().map(|key| self.reader.create_lookup(key.as_ref(), 0, now).with_pin(self.pin.clone()));
-        self.lookups = lookups.map(|lookup| (lookup, LookupState::Running)).collect();
+        self.set_lookups(lookups.collect());
+    }
+
+    fn set_lookups(&mut self, mut lookups: Vec<Lookup>) {
+        if let Some(fetch) = self.relayed_fetch.as_mut().filter(|fetch| !fetch.is_direct()) {
+            fetch.start_round();
+            lookups.iter_mut().for_each(|lookup| lookup.set_relayed(true));
+        }
+        self.lookups = lookups.into_iter().map(|lookup| (lookup, LookupState::Running)).collect();
     }
 
     /// Returns `None` once every lookup of the round has verified or is done. Each runs that far, even if another is refused.
     fn poll_round(&mut self, now: Duration) -> Option<PlannerStep> {
+        loop {
+            if let Some(exchange) = self.relayed_fetch.as_mut().and_then(RelayedFetch::pop_exchange) {
+                return Some(PlannerStep::SendToRelay(exchange));
+            }
+            let step = self.poll_lookups(now);
+            let (Some(PlannerStep::WaitUntil(wake_time)), Some(fetch)) = (&step, &mut self.relayed_fetch) else {
+                return step;
+            };
+            let running = self.lookups.iter_mut().filter(|(_, state)| matches!(state, LookupState::Running));
+            let mut waiting =
+                Vec::from_iter(running.map(|(lookup, _)| lookup).filter(|lookup| lookup.is_awaiting_relay()));
+            if waiting.is_empty() {
+                return step;
+            }
+            if let RelayedStep::WaitUntil(time) = fetch.poll(&mut waiting, now) {
+                return Some(PlannerStep::WaitUntil(time.min(*wake_time)));
+            }
+        }
+    }
+
+    fn poll_lookups(&mut self, now: Duration) -> Option<PlannerStep> {
         let mut wake_time: Option<Duration> = None;
         for (index, (lookup, state)) in self.lookups.iter_mut().enumerate() {
             if !matches!(state, LookupState::Running) {

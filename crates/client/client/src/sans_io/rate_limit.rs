@@ -31,7 +31,7 @@ impl RateLimit {
 }
 
 /// Any value but a number of seconds counts as the maximum. That includes a date, since the device's clock may be wrong.
-fn parse_retry_after(header: Option<&str>) -> Duration {
+pub(super) fn parse_retry_after(header: Option<&str>) -> Duration {
     let delay = header.map_or(Ok(0), |header| header.trim().parse()).map_or(MAX_RETRY_AFTER, Duration::from_secs);
     delay.clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER)
 }

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use tpir_pir::{
     OperatorId, QUORUM_SIZE, Quorum, Share, combine_mask_answers, decode_answers, generate_masks, generate_shares,
 };
-use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, validate_key, verify_half, verify_row};
+use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, VerifiedRow, validate_key, verify_half, verify_row};
 
 use super::fetched_row::{Content, FetchedRow, PUBLIC_PAGE_KEY};
 use super::metadata_cache::Snapshot;
@@ -58,17 +58,24 @@ impl SecretQuery {
     pub(super) fn verify_answers(
         &mut self,
         sharing: &Sharing,
-        Snapshot { manifest, matrix, metadata }: &Snapshot,
+        snapshot: &Snapshot,
         quorum: Quorum,
         answers: [&[u8]; QUORUM_SIZE],
     ) -> bool {
-        let row_index = sharing.row_index;
-        let row = if sharing.is_full {
-            verify_half(manifest, *matrix, row_index, &decode_answers(quorum, answers, row_index))
-        } else {
-            verify_row(manifest, *matrix, row_index, combine_mask_answers(answers))
-        };
-        row.map(|row| self.content = Some(Content::Row(row, metadata.dictionary.clone()))).is_some()
+        if !sharing.is_full {
+            return self.verify_sum(sharing, snapshot, combine_mask_answers(answers));
+        }
+        let half = decode_answers(quorum, answers, sharing.row_index);
+        self.keep_row(verify_half(&snapshot.manifest, snapshot.matrix, sharing.row_index, &half), snapshot)
+    }
+
+    /// Like [`Self::verify_answers`], for the XOR of the answers to the five masks of `sharing`.
+    pub(super) fn verify_sum(&mut self, sharing: &Sharing, snapshot: &Snapshot, sum: Vec<u8>) -> bool {
+        self.keep_row(verify_row(&snapshot.manifest, snapshot.matrix, sharing.row_index, sum), snapshot)
+    }
+
+    fn keep_row(&mut self, row: Option<VerifiedRow>, snapshot: &Snapshot) -> bool {
+        row.map(|row| self.content = Some(Content::Row(row, snapshot.metadata.dictionary.clone()))).is_some()
     }
 
     pub(super) fn accept_public_page(&mut self, snapshot: &Snapshot) {

@@ -8,6 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, Quorum};
+use tpir_protocol::browser_url::validate_relay_urls;
 use tpir_protocol::deployment::ClientConfig;
 use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate, Report};
 use tpir_protocol::{decode, encode};
@@ -21,6 +22,7 @@ use super::manifests::ManifestCache;
 use super::metadata_cache::{MetadataCache, Snapshot};
 use super::operator_list::OperatorList;
 use super::operators::Operators;
+use super::relayed::{Relays, WallClock};
 use super::request::{Request, RequestContext, RequestKind};
 use super::rival_chains::OperatorChains;
 use super::round::{Purpose, Round};
@@ -52,6 +54,8 @@ pub(super) struct SessionState {
     pub(super) verified_quorum: Option<Quorum>,
     pub(super) backlog: Backlog,
     pub(super) evidence: Evidence,
+    /// `None` if every lookup is direct.
+    pub(super) relays: Option<Relays>,
     advice_refreshed_at: Option<Duration>,
     attempt_count: u64,
     next_refresh_at: Duration,
@@ -70,7 +74,26 @@ pub(super) struct MatrixKnowledge {
 }
 
 impl Session {
+    /// Creates a session that ignores the configuration's relays, for a driver that cannot run a [`super::RelayExchange`].
     pub fn new(config: &ClientConfig, policy: EndpointPolicy) -> Result<Self, InvalidConfig> {
+        Self::from_parts(config, policy, None)
+    }
+
+    /// Creates a session whose [`super::Planner`]s use the configuration's relays, if it has any.
+    pub fn with_relays(config: &ClientConfig, policy: EndpointPolicy, clock: WallClock) -> Result<Self, InvalidConfig> {
+        validate_relay_urls(&config.relay_urls, &config.operators)?;
+        let create_relays = || Relays::new(config, policy == EndpointPolicy::Browser, clock);
+        Self::from_parts(config, policy, (!config.relay_urls.is_empty()).then(create_relays))
+    }
+
+    fn from_parts(
+        config: &ClientConfig,
+        policy: EndpointPolicy,
+        relays: Option<Relays>,
+    ) -> Result<Self, InvalidConfig> {
+        if relays.is_none() && !config.allows_direct_path() {
+            return Err(InvalidConfig::NoPath);
+        }
         let operators = Operators::new(create_endpoint_pools(&config.operators, policy)?);
         let verifier = ManifestCache::new(config)?;
         Ok(Self(Arc::new(Mutex::new(SessionState {
@@ -85,6 +108,7 @@ impl Session {
             verified_quorum: None,
             backlog: Backlog::default(),
             evidence: Evidence::default(),
+            relays,
             advice_refreshed_at: None,
             attempt_count: 0,
             next_refresh_at: Duration::ZERO,
@@ -118,6 +142,10 @@ impl Session {
 }
 
 impl SessionState {
+    pub(super) fn get_relays(&mut self) -> &mut Relays {
+        self.relays.as_mut().expect("only a session with relays starts a relayed fetch")
+    }
+
     pub(super) fn allocate_round_id(&mut self) -> u64 {
         self.last_round_id += 1;
         self.last_round_id

@@ -9,7 +9,7 @@ use tpir_table::SignedManifest;
 pub(super) const MAX_STATUS_AGE: Duration = Duration::from_secs(3);
 
 /// A search may use a version that was current this long ago. With the lease of 30 s, that keeps the promise of 60 s.
-const MAX_SEARCH_STATUS_AGE: Duration = Duration::from_secs(20);
+pub(super) const MAX_SEARCH_STATUS_AGE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Statuses {

@@ -159,8 +159,8 @@ impl SessionState {
 
     /// Returns `reason`, or the outdated configuration if that can have caused it.
     pub(super) fn explain_refusal(&mut self, reason: RefusalReason) -> RefusalReason {
-        use RefusalReason::{NoCommonVersion, OutdatedConfig, TimedOut, Unavailable};
-        let lacks_operators = matches!(reason, Unavailable(_) | TimedOut | NoCommonVersion { .. });
+        use RefusalReason::{NoCommonVersion, OutdatedConfig, RelaysFailed, TimedOut, Unavailable};
+        let lacks_operators = matches!(reason, Unavailable(_) | RelaysFailed(_) | TimedOut | NoCommonVersion { .. });
         let has_conflict = !self.operator_chains.conflicting.is_empty();
         let is_outdated =
             lacks_operators && (has_conflict || self.operator_list.has_proposal() || self.has_unknown_signing_key());

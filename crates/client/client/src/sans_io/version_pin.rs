@@ -69,8 +69,12 @@ impl VersionPin {
         (state.candidates.clone(), *state.priority.get_or_insert(priority))
     }
 
+    pub(super) fn get_renewal_count(&self) -> u32 {
+        self.0.lock().renewal_count
+    }
+
     pub(super) fn is_renewed(&self) -> bool {
-        self.0.lock().renewal_count > 0
+        self.get_renewal_count() > 0
     }
 
     /// Returns whether the group has given up a version that `floor` has not passed.

@@ -27,6 +27,7 @@ mod privacy;
 mod progress;
 mod rate_limits;
 mod recovery;
+mod relayed;
 mod root;
 #[cfg(feature = "native")]
 mod root_storage;

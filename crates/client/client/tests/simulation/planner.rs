@@ -49,6 +49,7 @@ fn run_search(term: &str, is_late: bool, respond: impl Fn(&SentRequest) -> Respo
                 }
                 None => now = wake_time,
             },
+            PlannerStep::SendToRelay(_) => panic!("the session has no relays"),
             PlannerStep::PersistFloor(_) => {}
             PlannerStep::Refuse(refusal) => break Err(refusal.into()),
             PlannerStep::FindRecord(_) | PlannerStep::Return => panic!("a search ranks titles before it returns"),

@@ -130,6 +130,9 @@ pub fn create_config() -> ClientConfig {
         publisher_key: SIGNER.get_publisher_key(),
         root_chain: Default::default(),
         floor_file: None,
+        relay_urls: Vec::new(),
+        relay_ca_certificate_pem: None,
+        direct_fallback: None,
         operators,
     }
 }

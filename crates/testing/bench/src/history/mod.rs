@@ -131,6 +131,9 @@ pub struct Usage {
     pub warm_bytes_down: u64,
     pub cold_bytes_up: u64,
     pub cold_bytes_down: u64,
+    /// The queries sent straight to an operator. A lookup that skips or leaves its relays sends at least five.
+    #[serde(default)]
+    pub direct_query_count: u64,
 }
 
 /// A half-open time interval. Written `START..END` in seconds.

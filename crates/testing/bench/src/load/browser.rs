@@ -51,24 +51,28 @@ pub(super) struct BrowserProfile {
 pub(super) struct BrowserTransport {
     profile: Arc<BrowserProfile>,
     traffic: Arc<Traffic>,
-    clients: Mutex<Vec<(OperatorId, HttpClient)>>,
+    /// The operator is `None` for a relay.
+    clients: Mutex<Vec<(Option<OperatorId>, HttpClient)>>,
 }
 
 impl BrowserProfile {
-    /// Fails if a reachable server's handshake fails or is cheaper than a public one. Without `ca_file`, each
-    /// operator's own CA is trusted for its URLs.
+    /// Fails if a reachable server's handshake fails or is cheaper than a public one. Without `ca_file`, the
+    /// relays' CA and each operator's are trusted for their own URLs.
     pub async fn probe_servers(config: &ClientConfig, ca_file: Option<&Path>) -> Result<Arc<Self>> {
         validate_browser_urls(&config.operators)?;
         let common_roots = ca_file.map(load_roots).transpose()?;
         let mut probes = Vec::new();
-        for operator in &config.operators {
-            let roots = common_roots.clone().map_or_else(|| parse_authority(&operator.ca_certificate_pem), Ok)?;
-            let tls_config = create_tls_config(roots)?;
-            probes.extend(operator.browser_urls.iter().map(|url| (url, tls_config.clone())));
+        let operators =
+            config.operators.iter().map(|operator| (&operator.browser_urls, Some(&operator.ca_certificate_pem)));
+        let relays =
+            (!config.relay_urls.is_empty()).then_some((&config.relay_urls, config.relay_ca_certificate_pem.as_ref()));
+        for (urls, own_ca) in operators.chain(relays) {
+            let own_roots = || anyhow::Ok(parse_authority(own_ca.context("--browser-ca must name the relays' CA")?)?);
+            let tls_config = create_tls_config(common_roots.clone().map_or_else(own_roots, Ok)?)?;
+            probes.extend(urls.iter().map(|url| (url, tls_config.clone())));
         }
         let servers = try_join_all(probes.into_iter().map(|(url, tls_config)| async move {
-            let server =
-                probe_server(url, tls_config).await.with_context(|| format!("cannot use browser URL {url}"))?;
+            let server = probe_server(url, tls_config).await.with_context(|| format!("cannot use URL {url}"))?;
             anyhow::Ok((url.clone(), server))
         }));
         let mut headers = HeaderMap::new();
@@ -111,7 +115,7 @@ async fn probe_server(url: &str, tls_config: Arc<rustls::ClientConfig>) -> Resul
 }
 
 impl BrowserTransport {
-    fn get_http_client(&self, operator: OperatorId, server: &BrowserServer) -> HttpClient {
+    fn get_http_client(&self, operator: Option<OperatorId>, server: &BrowserServer) -> HttpClient {
         let mut clients = self.clients.lock();
         let existing = clients.iter().position(|(id, client)| *id == operator && client.address() == server.address);
         let index = existing.unwrap_or_else(|| {
@@ -119,6 +123,17 @@ impl BrowserTransport {
             clients.len() - 1
         });
         clients[index].1.clone()
+    }
+
+    fn find_server(&self, url: &str) -> Result<&BrowserServer, NetError> {
+        self.profile
+            .servers_by_url
+            .get(url)
+            .ok_or_else(|| NetError::InvalidRequest(format!("{url} is not a listed URL")))
+    }
+
+    fn count_bytes(&self, operator: Option<OperatorId>, url: &str) -> u64 {
+        self.find_server(url).map_or(0, |server| self.get_http_client(operator, server).count_received_bytes())
     }
 }
 
@@ -132,20 +147,35 @@ impl Transport for BrowserTransport {
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
-            let server = (self.profile.servers_by_url.get(endpoint))
-                .ok_or_else(|| NetError::InvalidRequest(format!("{endpoint} is not a listed browser URL")))?;
+            let server = self.find_server(endpoint)?;
             let mut request = Request::post(format!("{}{path}", server.path_prefix)).body(body)?;
             *request.headers_mut() = self.profile.headers.clone();
-            TransportReply::fetch(&self.get_http_client(operator, server), request, max_reply_bytes).await
+            TransportReply::fetch(&self.get_http_client(Some(operator), server), request, max_reply_bytes).await
         })
+    }
+
+    fn fetch_from_relay<'a>(
+        &'a self,
+        base_url: &'a str,
+        mut request: Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        Box::pin(async move {
+            request.headers_mut().extend(self.profile.headers.clone());
+            TransportReply::fetch(&self.get_http_client(None, self.find_server(base_url)?), request, max_reply_bytes)
+                .await
+        })
+    }
+
+    fn count_relay_bytes(&self, base_url: &str) -> u64 {
+        self.count_bytes(None, base_url)
     }
 
     /// A browser authenticates servers by their URLs alone.
     fn update_trust(&self, _trust: &Trust) {}
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
-        let server = self.profile.servers_by_url.get(endpoint);
-        server.map_or(0, |server| self.get_http_client(operator, server).count_received_bytes())
+        self.count_bytes(Some(operator), endpoint)
     }
 }
 

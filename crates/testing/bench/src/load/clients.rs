@@ -40,9 +40,13 @@ impl Connector {
     pub fn create_client(&self, traffic: &Arc<Traffic>, options: ClientOptions) -> Result<Client> {
         let endpoint_policy = if self.options.is_browser { EndpointPolicy::Browser } else { options.endpoint_policy };
         let mut transport = self.create_transport(traffic);
-        if self.options.stall_share > 0.0 || !self.options.corrupt_operators.is_empty() {
-            transport =
-                Arc::new(FaultyTransport { inner: transport, options: self.options.clone(), clock: self.clock });
+        if let Some(faults) = self.options.get_injected_faults() {
+            transport = Arc::new(FaultyTransport {
+                inner: transport,
+                faults,
+                options: self.options.clone(),
+                clock: self.clock,
+            });
         }
         if let Some(wrap_transport) = &self.wrapper {
             transport = wrap_transport(transport);
@@ -54,11 +58,20 @@ impl Connector {
 
     /// Returns a transport with no connections and no injected faults, whose bytes are added to `traffic`.
     pub fn create_transport(&self, traffic: &Arc<Traffic>) -> Arc<dyn Transport> {
-        let inner: Box<dyn Transport> = match &self.browser_profile {
-            Some(profile) => Box::new(profile.create_transport(traffic.clone())),
-            None => Box::new(self.factory.create_transport(traffic.clone())),
-        };
+        let inner = create_plain_transport(&self.factory, self.browser_profile.as_ref(), traffic.clone());
         Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone() })
+    }
+}
+
+/// Returns a browser's transport if there is a `browser_profile`, and otherwise a native one.
+pub(super) fn create_plain_transport(
+    factory: &ClientFactory,
+    browser_profile: Option<&Arc<BrowserProfile>>,
+    traffic: Arc<Traffic>,
+) -> Box<dyn Transport> {
+    match browser_profile {
+        Some(profile) => Box::new(profile.create_transport(traffic)),
+        None => Box::new(factory.create_transport(traffic)),
     }
 }
 

@@ -26,6 +26,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio_util::sync::CancellationToken;
@@ -34,7 +35,7 @@ use tpir_editor::ApiClient;
 use tpir_protocol::deployment::{ClientConfig, EditorConfig};
 
 use self::browser::BrowserProfile;
-use self::clients::Connector;
+use self::clients::{Connector, create_plain_transport};
 pub use self::clients::{ScheduledLookup, TransportWrapper};
 pub use self::clock::Clock;
 use self::control::Control;
@@ -43,6 +44,7 @@ use self::edit_requests::{SubmittedEdit, audit_keys, retry_edits};
 use self::keys::KeySpace;
 use self::listing::Listing;
 pub use self::options::LoadOptions;
+use self::reply_faults::check_fault_support;
 pub use self::reply_faults::{flip_random_bit, modify_answer};
 use self::resource_monitor::ResourceMonitor;
 pub use self::trace_file::Trace;
@@ -74,12 +76,20 @@ impl Generator {
         mut options: LoadOptions,
         wrapper: Option<TransportWrapper>,
     ) -> Result<Arc<Self>> {
+        // The control has no relay.
+        let is_direct = options.is_direct || options.control_port.is_some();
+        let client_config = &if is_direct { client_config.clone().without_relays() } else { client_config.clone() };
         let factory = ClientFactory::new(client_config)?;
         let mut browser_profile = None;
         if options.is_browser {
             options.cold_share = 1.0;
             browser_profile =
                 Some(BrowserProfile::probe_servers(client_config, options.browser_ca_file.as_deref()).await?);
+        }
+        if let Some(faults) = options.get_injected_faults() {
+            let transport = create_plain_transport(&factory, browser_profile.as_ref(), Arc::default());
+            try_join_all(client_config.relay_urls.iter().map(|url| check_fault_support(&*transport, url, &faults)))
+                .await?;
         }
         let api = ApiClient::new(editor_config)?.with_timeout(options.edit_timeout);
         let max_key_count = options.max_key_count.map_or(usize::MAX, NonZeroUsize::get);

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use tpir_pir::OperatorId;
+use tpir_pir::{OperatorId, OperatorSet};
+use tpir_protocol::injected_faults::InjectedFaults;
 
 use crate::history::{GeneratorId, Interval, Window};
 
@@ -36,10 +37,13 @@ pub struct LoadOptions {
     /// Fraction of warm lookups that keep to one endpoint of each operator, as an app does. The rest use all
     #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
     pub sticky_share: f64,
-    /// Make every lookup as a new browser, which uses the https:// browser URLs and never closes a connection
+    /// Skip the configuration's relays and contact the operators
+    #[arg(long = "direct")]
+    pub is_direct: bool,
+    /// Make every lookup as a new browser, which uses the https:// relay and browser URLs and never closes a connection
     #[arg(long = "browser", conflicts_with_all = ["cold_share", "sticky_share"])]
     pub is_browser: bool,
-    /// PEM file of the CAs that issued the browser URLs' certificates [default: each operator's own CA]
+    /// PEM file of the CAs that issued those URLs' certificates [default: the relays' and each operator's own CA]
     #[arg(long = "browser-ca", value_name = "FILE", requires = "is_browser")]
     pub browser_ca_file: Option<PathBuf>,
     /// Instead of lookups, exchange the same connections and bytes with `tpir bench-control` on this port of each host
@@ -90,13 +94,13 @@ pub struct LoadOptions {
     /// Time at which the load starts, common to all generators
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u32>,
-    /// Fraction of replies that the generator delays, as if the operator had stalled
+    /// Fraction of the operators' replies that are delayed: in the relay, or on the direct path in the generator
     #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
     pub stall_share: f64,
     /// Delay of a stalled reply
     #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
     pub stall_duration: Duration,
-    /// Operators whose answers the generator corrupts on arrival, as if they had lied
+    /// Operators whose answers are corrupted in the same place, as if they had lied
     #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_operator)]
     pub corrupt_operators: Vec<OperatorId>,
     /// Limits stalls and corruption to these intervals, in seconds from the start [default: the whole run]
@@ -127,6 +131,17 @@ impl LoadOptions {
             Stage { rate, loaded, measured: Window { name: format!("rate {rate}"), interval } }
         };
         (0..).zip(&self.rates).map(create_stage).collect()
+    }
+
+    /// Returns `None` if the run injects no faults.
+    pub(super) fn get_injected_faults(&self) -> Option<InjectedFaults> {
+        let (stall_share, stall_duration) = (self.stall_share, self.stall_duration);
+        let corrupt_operators = OperatorSet::from_iter(self.corrupt_operators.iter().copied());
+        (stall_share > 0.0 || !corrupt_operators.is_empty()).then_some(InjectedFaults {
+            stall_share,
+            stall_duration,
+            corrupt_operators,
+        })
     }
 
     pub(super) fn get_peak_rate(&self) -> f64 {

@@ -1,21 +1,61 @@
-//! Stalls and corrupts replies inside the generator, at no cost to the servers.
+//! Stalls and corrupts the operators' replies. On the direct path the generator does so, and otherwise it asks the relay to.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use http::{HeaderValue, Method, Request, StatusCode};
 use tpir_client::{Transport, TransportReply, Trust};
 use tpir_pir::OperatorId;
+use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::lookup::{QUERY_PATH, QueryOutcome, QueryReply};
+use tpir_protocol::relay::RELAYED_QUERY_PATH;
 use tpir_protocol::{decode, encode};
 use tpir_transport::NetError;
 
 use super::{Clock, LoadOptions};
 
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PROBE_REPLY_BYTES: usize = 16 << 10;
+
 pub(super) struct FaultyTransport {
     pub inner: Arc<dyn Transport>,
+    pub faults: InjectedFaults,
     pub options: Arc<LoadOptions>,
     pub clock: Clock,
+}
+
+impl FaultyTransport {
+    fn are_faults_active(&self) -> bool {
+        let (intervals, now_us) = (&self.options.fault_intervals, self.clock.get_time_us());
+        intervals.is_empty() || intervals.iter().any(|interval| interval.contains(now_us))
+    }
+}
+
+/// Fails if the relay at `base_url` refuses injected faults, since the run would then measure the fallback. A run with a
+/// relay down is valid.
+pub(super) async fn check_fault_support(
+    transport: &dyn Transport,
+    base_url: &str,
+    faults: &InjectedFaults,
+) -> Result<()> {
+    let builder =
+        Request::post(format!("{base_url}{RELAYED_QUERY_PATH}")).header(INJECTED_FAULTS_HEADER, format_header(faults));
+    let reply = transport.fetch_from_relay(base_url, builder.body(Bytes::new())?, MAX_PROBE_REPLY_BYTES);
+    if let Ok(Err(NetError::Status { status: StatusCode::FORBIDDEN, .. })) =
+        tokio::time::timeout(PROBE_TIMEOUT, reply).await
+    {
+        bail!(
+            "--stall-share and --corrupt-operators need `accepts_injected_faults = true` on the relay {base_url}, or --direct"
+        );
+    }
+    Ok(())
+}
+
+fn format_header(faults: &InjectedFaults) -> HeaderValue {
+    faults.format_header().try_into().expect("hexadecimal digits are a valid header")
 }
 
 impl Transport for FaultyTransport {
@@ -27,27 +67,37 @@ impl Transport for FaultyTransport {
         body: Bytes,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
-        let LoadOptions { fault_intervals, stall_share, stall_duration, corrupt_operators, .. } = &*self.options;
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
-        let now_us = self.clock.get_time_us();
-        if !fault_intervals.is_empty() && !fault_intervals.iter().any(|interval| interval.contains(now_us)) {
+        if !self.are_faults_active() {
             return reply;
         }
         Box::pin(async move {
-            let reply = reply.await?;
-            if rand::random_bool(*stall_share) {
-                tokio::time::sleep(*stall_duration).await;
+            let (reply, faults) = (reply.await?, &self.faults);
+            if rand::random_bool(faults.stall_share) {
+                tokio::time::sleep(faults.stall_duration).await;
             }
-            let is_corrupted = path == QUERY_PATH && corrupt_operators.contains(&operator);
-            Ok(if is_corrupted {
-                TransportReply {
-                    body: modify_answer(reply.body, |answer| flip_operator_bit(answer, operator)),
-                    ..reply
-                }
-            } else {
-                reply
-            })
+            if path != QUERY_PATH || !faults.corrupt_operators.contains(operator) {
+                return Ok(reply);
+            }
+            let body = modify_answer(reply.body, |answer| faults.corrupt_answer(operator, answer, rand::random));
+            Ok(TransportReply { body, ..reply })
         })
+    }
+
+    fn fetch_from_relay<'a>(
+        &'a self,
+        base_url: &'a str,
+        mut request: Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        if request.method() == Method::POST && self.are_faults_active() {
+            request.headers_mut().insert(INJECTED_FAULTS_HEADER, format_header(&self.faults));
+        }
+        self.inner.fetch_from_relay(base_url, request, max_reply_bytes)
+    }
+
+    fn count_relay_bytes(&self, base_url: &str) -> u64 {
+        self.inner.count_relay_bytes(base_url)
     }
 
     fn update_trust(&self, trust: &Trust) {
@@ -65,14 +115,6 @@ pub fn modify_answer(reply: Bytes, modify: impl FnOnce(&mut [u8])) -> Bytes {
     let mut answer = answer.to_vec();
     modify(&mut answer);
     encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) }).into()
-}
-
-/// Flips the bit with the index of `operator` in a random byte. Decoding never combines different bits of a byte, so the
-/// errors of several operators cannot cancel.
-fn flip_operator_bit(answer: &mut [u8], operator: OperatorId) {
-    if !answer.is_empty() {
-        answer[rand::random_range(..answer.len())] ^= 1 << operator.index();
-    }
 }
 
 /// Flips one uniformly chosen bit, unless `bytes` is empty.

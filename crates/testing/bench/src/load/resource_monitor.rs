@@ -1,6 +1,7 @@
 //! Ends a run whose generator cannot open connections, which the client would report as unavailable operators.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, bail};
@@ -12,9 +13,12 @@ use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
 use tpir_client::{Transport, TransportReply, Trust};
 use tpir_pir::OperatorId;
+use tpir_protocol::lookup::QUERY_PATH;
 use tpir_transport::NetError;
 
 pub(super) struct ResourceMonitor {
+    /// The queries sent straight to an operator since the last usage sample.
+    pub direct_query_count: AtomicU64,
     /// Describes the first resource that ran out.
     exhausted_resource: OnceLock<String>,
     stop_token: CancellationToken,
@@ -28,14 +32,14 @@ pub(super) struct MonitoredTransport {
 impl ResourceMonitor {
     /// Cancels `stop_token` when a resource runs out.
     pub fn new(stop_token: CancellationToken) -> Arc<Self> {
-        Arc::new(Self { exhausted_resource: OnceLock::new(), stop_token })
+        Arc::new(Self { direct_query_count: 0.into(), exhausted_resource: OnceLock::new(), stop_token })
     }
 
     pub fn check_resources(&self) -> Result<()> {
         let Some(resource) = self.exhausted_resource.get() else { return Ok(()) };
         bail!(
             "the load generator ran out of {resource}, so the run has no result. \
-             Raise that limit, use more generators, or lower the scan servers' max_connections"
+             Raise that limit, use more generators, or lower the servers' max_connections"
         )
     }
 
@@ -67,8 +71,23 @@ impl Transport for MonitoredTransport {
         body: Bytes,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        self.monitor.direct_query_count.fetch_add((path == QUERY_PATH).into(), Relaxed);
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
         Box::pin(reply.inspect_err(|error| self.monitor.record_error(error)))
+    }
+
+    fn fetch_from_relay<'a>(
+        &'a self,
+        base_url: &'a str,
+        request: http::Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        let reply = self.inner.fetch_from_relay(base_url, request, max_reply_bytes);
+        Box::pin(reply.inspect_err(|error| self.monitor.record_error(error)))
+    }
+
+    fn count_relay_bytes(&self, base_url: &str) -> u64 {
+        self.inner.count_relay_bytes(base_url)
     }
 
     fn update_trust(&self, trust: &Trust) {

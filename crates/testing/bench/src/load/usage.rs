@@ -15,7 +15,7 @@ const STOLEN_TICKS_FIELD_INDEX: usize = 8;
 /// Samples until `finished` is cancelled. The last sample starts before `end_us` and extends until then, so it
 /// includes the replies to the last lookups.
 pub(super) async fn sample_usage(connector: &Connector, end_us: u64, finished: &CancellationToken) -> Vec<Usage> {
-    let Connector { clock, warm_traffic, cold_traffic, .. } = connector;
+    let Connector { clock, warm_traffic, cold_traffic, resource_monitor, .. } = connector;
     let take_count = |counter: &AtomicU64| counter.swap(0, Ordering::Relaxed);
     finished.run_until_cancelled(clock.sleep_until(0)).await;
     let (mut samples, mut previous_cpu_us, mut previous_stolen_us) =
@@ -36,6 +36,7 @@ pub(super) async fn sample_usage(connector: &Connector, end_us: u64, finished: &
             warm_bytes_down: take_count(&warm_traffic.received),
             cold_bytes_up: take_count(&cold_traffic.sent),
             cold_bytes_down: take_count(&cold_traffic.received),
+            direct_query_count: take_count(&resource_monitor.direct_query_count),
         });
         if finished.is_cancelled() {
             return samples;

@@ -21,6 +21,7 @@ pub struct Summary {
     pub bytes_up: u64,
     pub bytes_down: u64,
     pub attempts_per_lookup: f64,
+    pub direct_queries_per_lookup: f64,
     pub generator_cpu_ms_per_lookup: f64,
     pub start_delay: Percentiles,
     /// The indices of the generators that were too late for the figures to describe the service.
@@ -109,6 +110,7 @@ impl Summary {
                 lookups().map(|lookup| f64::from(lookup.attempt_count)).sum(),
                 lookup_count as f64,
             ),
+            direct_queries_per_lookup: average_usage(|usage| usage.direct_query_count, lookup_count),
             generator_cpu_ms_per_lookup: divide(average_usage(|usage| usage.cpu_us, lookup_count), 1e3),
             start_delay: Percentiles::from_microseconds(lookups().map(Lookup::get_start_delay_us)),
             late_generators: (histories.iter().filter(is_late).map(|history| history.header.generator.index)).collect(),

@@ -69,8 +69,8 @@ impl Display for Summary {
         writeln!(formatter, "; at most {} cores stolen from one", self.max_generator_stolen_cores)?;
         writeln!(
             formatter,
-            "  per lookup       {bytes_up} B up, {bytes_down} B down, {} attempts, {} ms of generator CPU",
-            self.attempts_per_lookup, self.generator_cpu_ms_per_lookup
+            "  per lookup       {bytes_up} B up, {bytes_down} B down, {} attempts, {} direct queries, {} ms of generator CPU",
+            self.attempts_per_lookup, self.direct_queries_per_lookup, self.generator_cpu_ms_per_lookup
         )?;
         writeln!(
             formatter,

@@ -124,6 +124,8 @@ impl TestCluster {
             // Bit flips and the overload test need the matrix in host memory, so a GPU is used only on request.
             // The previous release has no `--device`, and ignores the variable.
             .env(DEVICE_VARIABLE, std::env::var_os(DEVICE_VARIABLE).unwrap_or("cpu".into()))
+            // The liars and the network faults of these scenarios act on the direct path.
+            .env("TPIR_CLUSTER_RELAYS", "0")
             .kill_on_drop(true)
             .output()
             .await?;

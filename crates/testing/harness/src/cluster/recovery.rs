@@ -53,7 +53,7 @@ impl TestCluster {
                 .await?
                 .map(|manifest| manifest.get_claimed_version()),
             Role::Publisher => self.fetch_replica_status(node).await?.version,
-            Role::Mirror => return Ok(()),
+            Role::Mirror | Role::Relay => return Ok(()),
         };
         ensure!(version >= min_version, "the node has version {version:?}, and the leader had {min_version:?}");
         Ok(())

@@ -1,0 +1,253 @@
+//! The steps before a relayed attempt: the view, the root document, the version, the metadata and the keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tpir_pir::OperatorSet;
+use tpir_protocol::relay::View;
+use tpir_table::{Hash, MatrixId};
+
+use super::{Interruption, RelayProgress, RelayedFetch};
+use crate::RefusalReason;
+use crate::sans_io::lookup::{Lookup, RowRequirements};
+use crate::sans_io::metadata_cache::Snapshot;
+use crate::sans_io::relayed::attempt::{AttemptPlan, RelayedAttempt};
+use crate::sans_io::relayed::offers::{Offer, SnapshotError};
+use crate::sans_io::relayed::relays::{Download, FailureCause};
+use crate::sans_io::session::SessionState;
+use crate::sans_io::statuses::{MAX_SEARCH_STATUS_AGE, MAX_STATUS_AGE};
+
+/// A relay is silent if a download gets no byte for this long. A later reply restores it.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replaces [`SILENCE_TIMEOUT`] for the last relay, because on a link that is merely slow the direct path is slower.
+const LAST_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long views may lack five operators. The announcements disagree briefly after each root document.
+const NO_QUORUM_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long views may lack a version that is new enough. It exceeds the time for which a cache may keep a view.
+const LAG_TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_VIEW_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_VIEW_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A client that keeps making lookups has the view included in a reply this often.
+const VIEW_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+
+enum Preparation {
+    Attempt(AttemptPlan),
+    /// The public page of a search, whose later queries show that its version is fresh.
+    PublicPage(Snapshot),
+}
+
+/// Why the current view leads to no attempt.
+enum Obstacle {
+    Downloads(Vec<Download>),
+    UnusableView(FailureCause),
+    Invalid,
+    PinExpired,
+}
+
+impl RelayedFetch {
+    pub(super) fn start_attempt(
+        &mut self,
+        lookups: &mut [&mut Lookup],
+        requirements: &RowRequirements,
+        now: Duration,
+    ) -> Result<(), Interruption> {
+        if requirements.pinned_manifest.as_ref().is_some_and(|pinned| pinned.version < requirements.min_version) {
+            return Err(Interruption::Refuse(RefusalReason::NoCommonVersion { min_version: requirements.min_version }));
+        }
+        let (session, (relay_index, mut progress)) =
+            (self.session.clone(), self.relay.take().expect("a relay is selected"));
+        let mut state = session.lock();
+        let preparation = self.prepare_attempt(&mut state, relay_index, &mut progress, requirements, now);
+        let preparation = preparation.map_err(|obstacle| match obstacle {
+            Obstacle::Downloads(downloads) => {
+                self.await_downloads(&mut state, relay_index, &downloads, requirements, now)
+            }
+            Obstacle::UnusableView(cause) => {
+                lookups.iter_mut().for_each(|lookup| lookup.record_relayed_lag(cause == FailureCause::BelowFloor));
+                await_next_view(&mut progress, cause, requirements, state.get_relays().allows_direct_path, now)
+            }
+            Obstacle::Invalid => Interruption::RelayFailed(FailureCause::Invalid),
+            Obstacle::PinExpired => Interruption::Refuse(requirements.select_expiry_refusal(now)),
+        });
+        drop(state);
+        progress.unusable_view.take_if(|_| preparation.is_ok());
+        self.relay = Some((relay_index, progress));
+        match preparation? {
+            Preparation::PublicPage(snapshot) => {
+                lookups.iter_mut().for_each(|lookup| {
+                    lookup.accept_relayed_row(&snapshot, OperatorSet::default(), Duration::ZERO, now)
+                });
+            }
+            Preparation::Attempt(plan) => {
+                let started = RelayedAttempt::start(&session, plan, lookups, &mut self.rng, now);
+                let (attempt, exchanges) = started.ok_or(Interruption::RelayFailed(FailureCause::Invalid))?;
+                self.attempt = Some(attempt);
+                self.outbox.extend(exchanges);
+            }
+        }
+        Ok(())
+    }
+
+    fn prepare_attempt(
+        &mut self,
+        state: &mut SessionState,
+        relay_index: usize,
+        progress: &mut RelayProgress,
+        requirements: &RowRequirements,
+        now: Duration,
+    ) -> Result<Preparation, Obstacle> {
+        let matrix = requirements.matrix;
+        let max_age = if matrix == MatrixId::Index { MAX_SEARCH_STATUS_AGE } else { MAX_STATUS_AGE };
+        let min_view_time = *progress.min_view_time.get_or_insert(now.saturating_sub(max_age));
+        let view = state.find_view(relay_index, matrix, min_view_time)?;
+        state.follow_root(relay_index, &view)?;
+        let offer = self.choose_offer(state, &view, progress, requirements)?;
+        // The keys and the metadata download together.
+        let keys_part = state.get_relays().find_part(&view.keys_part);
+        let (snapshot, keys_part) = match (state.assemble_snapshot(&offer, matrix), keys_part) {
+            (Ok(snapshot), Some(keys_part)) => (snapshot, keys_part),
+            (Err(SnapshotError::Invalid), _) => return Err(Obstacle::Invalid),
+            (Ok(_), None) => return Err(Obstacle::from_parts([view.keys_part])),
+            (Err(SnapshotError::MissingParts(hashes)), keys_part) => {
+                return Err(Obstacle::from_parts(
+                    hashes.into_iter().chain(keys_part.is_none().then_some(view.keys_part)),
+                ));
+            }
+        };
+        state.get_relays().remember_offer(&offer);
+        if requirements.is_public_page && self.is_search {
+            return Ok(Preparation::PublicPage(snapshot));
+        }
+        let keys = progress.retries.choose_members(state, (&view, &keys_part), &offer, &mut self.rng);
+        let keys = keys.ok_or(Obstacle::UnusableView(FailureCause::NoQuorum))?;
+        // A first lookup of a record is often a reader's only one, whereas a search is followed by a lookup.
+        let requested_at = &mut state.get_relays().view_requested_at;
+        let needs_view = requested_at.map_or(matrix == MatrixId::Index, |time| now >= time + VIEW_REFRESH_INTERVAL);
+        *requested_at = requested_at.filter(|_| !needs_view).or(Some(now));
+        let (id, trust_revision, is_full) =
+            (state.allocate_round_id(), state.trust_revision, progress.retries.needs_full_query());
+        Ok(Preparation::Attempt(AttemptPlan { id, relay_index, trust_revision, snapshot, keys, is_full, needs_view }))
+    }
+
+    fn choose_offer(
+        &mut self,
+        state: &mut SessionState,
+        view: &Arc<View>,
+        progress: &mut RelayProgress,
+        requirements: &RowRequirements,
+    ) -> Result<Offer, Obstacle> {
+        if let Some(pinned) = &requirements.pinned_manifest {
+            let offer =
+                state.get_relays().recent_offers.iter().find(|offer| offer.manifest.hash() == pinned.hash()).cloned();
+            return offer.filter(|_| state.verifier.is_trusted(pinned)).ok_or(Obstacle::PinExpired);
+        }
+        let offer = progress.retries.choose_offer(
+            state,
+            view,
+            (requirements.min_version, requirements.renewal_count),
+            &mut self.rng,
+        );
+        offer.ok_or_else(|| {
+            let has_older_offer = state.iterate_offers(view, 0).next().is_some();
+            Obstacle::UnusableView(if has_older_offer { FailureCause::BelowFloor } else { FailureCause::NoQuorum })
+        })
+    }
+
+    /// Starts those of `downloads` that no concurrent operation has started.
+    fn await_downloads(
+        &mut self,
+        state: &mut SessionState,
+        relay_index: usize,
+        downloads: &[Download],
+        requirements: &RowRequirements,
+        now: Duration,
+    ) -> Interruption {
+        let (relays, mut started_at, mut is_shared) = (state.get_relays(), now, false);
+        for &download in downloads {
+            match relays.relays[relay_index].downloads.iter().find(|(outstanding, _)| *outstanding == download) {
+                Some(&(_, time)) => (started_at, is_shared) = (started_at.min(time), true),
+                None => self.start_download(relays, relay_index, download, requirements, now),
+            }
+        }
+        let (relay, is_last) = (&relays.relays[relay_index], relays.count_working_relays() == 1);
+        let timeout = if is_last { LAST_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
+        let silent_at = started_at.max(relay.progress_at) + timeout.max(2 * relay.latency);
+        if now >= silent_at {
+            return Interruption::RelayFailed(FailureCause::Silent);
+        }
+        // Another operation's download causes no event for this one.
+        let awaits_other_operation = is_shared && self.download_count < relay.downloads.len();
+        Interruption::WaitUntil(if awaits_other_operation {
+            requirements.recheck_time.min(silent_at)
+        } else {
+            silent_at
+        })
+    }
+}
+
+/// Polls for a usable view, at growing intervals, until the timeout of `cause`.
+fn await_next_view(
+    progress: &mut RelayProgress,
+    cause: FailureCause,
+    requirements: &RowRequirements,
+    allows_direct_path: bool,
+    now: Duration,
+) -> Interruption {
+    let (since, due_at) = progress.unusable_view.get_or_insert((now, now));
+    let waited = now.saturating_sub(*since);
+    if waited >= if cause == FailureCause::BelowFloor { LAG_TIMEOUT } else { NO_QUORUM_TIMEOUT } {
+        // The version that the caller asks for may not exist yet, which is no fault of the relay.
+        let awaits_new_version = cause == FailureCause::BelowFloor && requirements.min_version > requirements.floor;
+        match (awaits_new_version, allows_direct_path) {
+            (false, _) => return Interruption::RelayFailed(cause),
+            (true, true) => return Interruption::GoDirect,
+            (true, false) => {}
+        }
+    }
+    if now < *due_at {
+        return Interruption::WaitUntil(*due_at);
+    }
+    *due_at = now + (waited / 4).clamp(MIN_VIEW_POLL_INTERVAL, MAX_VIEW_POLL_INTERVAL);
+    progress.min_view_time = Some(now + Duration::from_nanos(1));
+    Interruption::WaitUntil(now)
+}
+
+impl Obstacle {
+    fn from_parts(hashes: impl IntoIterator<Item = Hash>) -> Self {
+        Self::Downloads(hashes.into_iter().map(Download::Part).collect())
+    }
+}
+
+impl SessionState {
+    /// Returns the relay's view if it has arrived at or after `min_time`.
+    fn find_view(&mut self, relay_index: usize, matrix: MatrixId, min_time: Duration) -> Result<Arc<View>, Obstacle> {
+        let lacks_metadata = self.matrices[matrix].cache.get_latest().is_none();
+        let relays = self.get_relays();
+        let prefers_complete_view = lacks_metadata && !relays.has_http_cache;
+        let relay = &mut relays.relays[relay_index];
+        if let Some(received) = relay.view.as_ref().filter(|received| received.received_at >= min_time) {
+            return Ok(received.view.clone());
+        }
+        let is_complete = relay.needs_complete_view || prefers_complete_view && relay.view.is_none();
+        Err(Obstacle::Downloads(vec![Download::View(is_complete.then_some(matrix))]))
+    }
+
+    /// Processes the root document of `view`, which is the relay's current one, if it can tell the session anything.
+    fn follow_root(&mut self, relay_index: usize, view: &View) -> Result<(), Obstacle> {
+        let needs_root_part = self.needs_root_part(view);
+        let relays = self.get_relays();
+        if !needs_root_part
+            || relays.relays[relay_index].view.as_ref().is_none_or(|received| received.is_root_processed)
+        {
+            return Ok(());
+        }
+        let hashes = [view.root_part, view.keys_part];
+        let [Some(root_part), Some(keys_part)] = hashes.map(|hash| relays.find_part(&hash)) else {
+            return Err(Obstacle::from_parts(hashes.into_iter().filter(|hash| relays.find_part(hash).is_none())));
+        };
+        relays.relays[relay_index].view.iter_mut().for_each(|received| received.is_root_processed = true);
+        // If the part is unusable, so are the announcements that name its document.
+        _ = self.process_root_part(view, &root_part, &keys_part);
+        Ok(())
+    }
+}

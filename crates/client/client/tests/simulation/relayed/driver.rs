@@ -1,0 +1,197 @@
+//! Runs one client's planners on a virtual clock, and checks P2 and P4 for every lookup.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tpir_client::sans_io::{
+    Exchange, Floor, LookupOptions, Planner, PlannerStep, Reader, RelayExchange, Session, TitleSearch,
+};
+use tpir_client::{ClientConfig, EndpointPolicy, FetchedRow, Refusal, SearchResults};
+use tpir_pir::OperatorId;
+use tpir_protocol::relay::RelayedQuery;
+
+use super::model::{Model, RelayedRequest, UNIX_ORIGIN};
+use crate::driver::{Response, START_TIME, SentRequest};
+use crate::table::get_expected_record;
+
+thread_local!(pub static SEED: Cell<u64> = const { Cell::new(0) });
+
+type Responder<'a> = Box<dyn FnMut(&RelayedRequest) -> Response + 'a>;
+
+pub struct TestClient<'a> {
+    pub reader: Reader,
+    pub now: Duration,
+    pub relay_requests: Vec<RelayedRequest>,
+    pub direct_requests: Vec<SentRequest>,
+    /// The operators on the direct path.
+    pub model: Model,
+    pub respond: Responder<'a>,
+    wall_clock: Arc<Mutex<Duration>>,
+    replies: VecDeque<(Duration, AnyExchange, Response)>,
+}
+
+enum AnyExchange {
+    Operator(Exchange),
+    Relay(RelayExchange),
+}
+
+fn generate_seed() -> [u8; 32] {
+    blake3::hash(&SEED.replace(SEED.get() + 1).to_le_bytes()).into()
+}
+
+impl<'a> TestClient<'a> {
+    pub fn new(model: &Model, direct_fallback: bool, respond: impl FnMut(&RelayedRequest) -> Response + 'a) -> Self {
+        Self::from_config(model, &model.create_config(direct_fallback), EndpointPolicy::Sticky, respond)
+    }
+
+    pub fn with_honest_relays(model: &Model, direct_fallback: bool) -> Self {
+        let mut relay = model.clone();
+        Self::new(model, direct_fallback, move |request| relay.handle_request(request))
+    }
+
+    pub fn from_config(
+        model: &Model,
+        config: &ClientConfig,
+        policy: EndpointPolicy,
+        respond: impl FnMut(&RelayedRequest) -> Response + 'a,
+    ) -> Self {
+        let wall_clock = Arc::<Mutex<Duration>>::default();
+        let session_clock = wall_clock.clone();
+        let session = Session::with_relays(config, policy, Arc::new(move || *session_clock.lock())).unwrap();
+        Self {
+            reader: Reader {
+                session,
+                floor: Floor::default(),
+                timeout: LookupOptions::default().timeout,
+                generate_seed,
+            },
+            now: START_TIME,
+            relay_requests: Vec::new(),
+            direct_requests: Vec::new(),
+            model: model.clone(),
+            respond: Box::new(respond),
+            wall_clock,
+            replies: VecDeque::new(),
+        }
+    }
+
+    /// Returns the version of the result, and the lookup's latency.
+    pub fn run_lookup(&mut self, key: &str) -> Result<(u64, Duration), Refusal> {
+        let (started_at, floor) = (self.now, self.reader.floor.get());
+        let outcome =
+            self.fetch_row(self.reader.start_lookup(key.as_bytes(), 0, None, self.now))?.find_record().unwrap();
+        assert!(outcome.record() == get_expected_record(key, outcome.version()).as_ref() && outcome.version() >= floor);
+        Ok((outcome.version(), self.now - started_at))
+    }
+
+    pub fn fetch_row(&mut self, mut planner: Planner) -> Result<FetchedRow, Refusal> {
+        let mut last_row = None;
+        while let PlannerStep::FindRecord(row) = self.run_planner(&mut planner)? {
+            last_row = Some(row);
+        }
+        Ok(last_row.unwrap())
+    }
+
+    pub fn run_search(&mut self, term: &str) -> Result<SearchResults, Refusal> {
+        let (mut planner, mut results) = (self.reader.start_search(self.now), None);
+        loop {
+            match self.run_planner(&mut planner)? {
+                PlannerStep::ChooseKeys { public_page } => {
+                    planner.handle_keys(Some(TitleSearch::new(public_page).unwrap().choose_keys(term)), self.now);
+                }
+                PlannerStep::RankTitles { public_page, rows } => {
+                    results = Some(TitleSearch::new(public_page).unwrap().rank_titles(term, rows).unwrap());
+                }
+                _ => return Ok(results.unwrap()),
+            }
+        }
+    }
+
+    pub fn list_queries(&self) -> Vec<RelayedQuery<'_>> {
+        self.relay_requests.iter().filter_map(RelayedRequest::decode_query).collect()
+    }
+
+    /// Returns the members of every relayed query so far, in order.
+    pub fn list_members(&self) -> Vec<OperatorId> {
+        self.list_queries().iter().flat_map(|query| &query.members).map(|&(id, _)| id).collect()
+    }
+
+    /// Returns all that a relay or the network sees besides ciphertext.
+    pub fn describe_traffic(&self) -> Vec<String> {
+        let relayed = self.relay_requests.iter().map(|request| {
+            let query = request.decode_query().map(|query| {
+                let members = Vec::from_iter(query.members.iter().map(|(id, sealed)| (*id, sealed.ciphertext.len())));
+                (query.context, query.answer_bytes, query.needs_view, members)
+            });
+            format!("{:?} {}{} {query:?}", request.time, request.url, request.path)
+        });
+        let direct = self
+            .direct_requests
+            .iter()
+            .map(|sent| format!("{:?} {}{} {}", sent.time, sent.endpoint, sent.path, sent.body.len()));
+        relayed.chain(direct).collect()
+    }
+
+    /// Returns the next step that depends on a key or ends the operation.
+    pub fn run_planner(&mut self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
+        loop {
+            *self.wall_clock.lock() = *UNIX_ORIGIN + self.now;
+            match planner.poll(self.now) {
+                PlannerStep::Send(exchange) => {
+                    let request = exchange.get_request();
+                    let (operator, endpoint, body) =
+                        (request.operator, request.endpoint.to_string(), request.body.clone());
+                    let sent = SentRequest {
+                        time: self.now,
+                        operator,
+                        endpoint,
+                        path: request.path.into(),
+                        body,
+                        new_reader_id: None,
+                    };
+                    let response = self.model.create_server(operator).handle_request(&sent);
+                    self.direct_requests.push(sent);
+                    self.schedule_reply(exchange.get_deadline(), AnyExchange::Operator(exchange), response);
+                }
+                PlannerStep::SendToRelay(exchange) => {
+                    let request = exchange.get_request();
+                    let (url, path, body) = (request.base_url.to_string(), request.path.clone(), request.body.clone());
+                    let sent = RelayedRequest { time: self.now, url, path, body };
+                    let response = (self.respond)(&sent);
+                    assert!(response.body.as_ref().is_none_or(|body| body.len() <= request.max_reply_bytes));
+                    self.relay_requests.push(sent);
+                    self.schedule_reply(exchange.get_deadline(), AnyExchange::Relay(exchange), response);
+                }
+                PlannerStep::WaitUntil(time) => self.deliver_next_reply(planner, time),
+                PlannerStep::PersistFloor(_) => {}
+                PlannerStep::Refuse(refusal) => return Err(refusal),
+                step => return Ok(step),
+            }
+        }
+    }
+
+    fn schedule_reply(&mut self, deadline: Duration, exchange: AnyExchange, response: Response) {
+        let time = self.now.saturating_add(response.delay).min(deadline);
+        let response = if time < deadline { response } else { Response::CONNECTION_REFUSED };
+        self.replies.insert(self.replies.partition_point(|(other, ..)| *other <= time), (time, exchange, response));
+    }
+
+    fn deliver_next_reply(&mut self, planner: &mut Planner, wake_time: Duration) {
+        let Some((time, exchange, response)) = self.replies.pop_front_if(|(time, ..)| *time <= wake_time) else {
+            assert!(wake_time > self.now, "the planner would spin");
+            return self.now = wake_time;
+        };
+        self.now = self.now.max(time);
+        let body = response.body.map(Into::into);
+        planner.handle_event(match exchange {
+            AnyExchange::Operator(exchange) => exchange.finish(body, time),
+            AnyExchange::Relay(mut exchange) => {
+                response.rate_limit.inspect(|&header| exchange.record_rate_limit(header, time));
+                exchange.finish(body, time)
+            }
+        });
+    }
+}

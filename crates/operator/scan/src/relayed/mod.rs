@@ -1,0 +1,147 @@
+//! Serves the links of relays: sealed queries, metadata, and a stream of this server's status.
+
+mod credit;
+mod keys;
+mod query;
+mod status;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+use tokio_util::sync::CancellationToken;
+use tpir_protocol::lookup::Refusal;
+use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkReply, LinkRequest, MAX_LINK_REQUEST_BYTES};
+use tpir_protocol::{decode, encode};
+use tpir_server_runtime::LinkStream;
+use tpir_transport::{BoxError, exchange_frames};
+
+use self::credit::{CreditPool, LinkCredit, ShareReservation};
+pub(crate) use self::keys::SealingKeys;
+use self::status::StatusSender;
+use crate::dispatch::Dispatcher;
+
+/// A relay that lets this many replies queue has stopped reading, and its link is closed.
+const MAX_QUEUED_REPLY_COUNT: usize = 1 << 16;
+/// A link is closed after this many heartbeats without a request from its relay, which is 10 s.
+const MAX_SILENT_HEARTBEAT_COUNT: u32 = 400;
+
+pub(crate) struct RelayService {
+    dispatcher: Arc<Dispatcher>,
+    keys: Arc<SealingKeys>,
+    credit_pool: Arc<CreditPool>,
+}
+
+/// One relay's connection.
+struct Link {
+    service: Arc<RelayService>,
+    credit: LinkCredit,
+    replies: mpsc::Sender<Bytes>,
+    silent_heartbeat_count: AtomicU32,
+    close_token: CancellationToken,
+}
+
+/// An encoded reply, which counts against its link's credit until the connection has taken it.
+struct ReservedReply {
+    bytes: Vec<u8>,
+    _reservation: ShareReservation,
+}
+
+impl AsRef<[u8]> for ReservedReply {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl RelayService {
+    /// `max_delay` is the `max_backlog_ms` setting.
+    pub(crate) fn new(dispatcher: Arc<Dispatcher>, keys: Arc<SealingKeys>, max_delay: Duration) -> Arc<Self> {
+        Arc::new(Self { dispatcher, keys, credit_pool: CreditPool::new(max_delay) })
+    }
+
+    /// Returns when the link has closed.
+    pub(crate) async fn serve_link(self: Arc<Self>, stream: LinkStream) {
+        let (replies, outgoing_frames) = mpsc::channel(MAX_QUEUED_REPLY_COUNT);
+        let gauge = self.dispatcher.metrics.relay_links.clone();
+        let _gauge_guard = scopeguard::guard(gauge.inc(), |_| _ = gauge.dec());
+        let close_token = self.dispatcher.membership.node.shutdown_token().child_token();
+        let credit = self.credit_pool.add_link();
+        let link = Arc::new(Link { service: self, credit, replies, silent_heartbeat_count: 0.into(), close_token });
+        let frames =
+            exchange_frames(stream, MAX_LINK_REQUEST_BYTES, outgoing_frames, |frame| link.handle_request(frame));
+        tokio::select! {
+            biased;
+            () = link.close_token.cancelled() => {}
+            () = link.send_heartbeats() => tracing::info!("closing the link of a silent relay"),
+            result = frames => tracing::debug!(error = result.err(), "a relay link has closed"),
+        }
+    }
+}
+
+impl Link {
+    /// Returns when the relay has been silent for too long.
+    async fn send_heartbeats(&self) {
+        let (mut interval, mut status_sender) = (tokio::time::interval(HEARTBEAT_INTERVAL), StatusSender::default());
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while self.silent_heartbeat_count.fetch_add(1, Relaxed) < MAX_SILENT_HEARTBEAT_COUNT {
+            interval.tick().await;
+            let load = self.service.dispatcher.local.get_peer_load(Instant::now());
+            self.send_reply(&LinkReply::Heartbeat { credit: self.credit.update_grant(load.weight) });
+            status_sender.send_changes(&self.service, |reply| self.send_reply(reply));
+        }
+    }
+
+    fn handle_request(self: &Arc<Self>, frame: Bytes) -> Result<(), BoxError> {
+        self.silent_heartbeat_count.store(0, Relaxed);
+        match decode(&frame)? {
+            LinkRequest::KeepAlive => {}
+            LinkRequest::Query { id, context, is_resend, sealed } => {
+                // Nothing is spent on a query beyond the credit, not even its decryption.
+                let Some(reservation) = self.credit.reserve_shares(context.share_count) else {
+                    self.service.dispatcher.metrics.count_relayed_query(Some(Refusal::Overloaded.into()));
+                    self.send_reply(&LinkReply::Refused { id, refusal: Refusal::Overloaded.into() });
+                    return Ok(());
+                };
+                let (link, key_id, ciphertext) = (self.clone(), sealed.key_id, frame.slice_ref(sealed.ciphertext));
+                tokio::spawn(async move {
+                    let result = link.service.answer_query(context, is_resend, &key_id, &ciphertext).await;
+                    link.service.dispatcher.metrics.count_relayed_query(result.as_ref().err().copied());
+                    let reply = match &result {
+                        Ok((nonce, padded_answers)) => LinkReply::Answer { id, nonce: *nonce, padded_answers },
+                        Err(refusal) => LinkReply::Refused { id, refusal: *refusal },
+                    };
+                    link.send_reserved_reply(&reply, reservation);
+                });
+            }
+            LinkRequest::Metadata { id, request } => {
+                let Some(reservation) = self.credit.reserve_shares(1) else {
+                    self.send_reply(&LinkReply::Metadata { id, reply: Err(Refusal::Overloaded) });
+                    return Ok(());
+                };
+                let link = self.clone();
+                tokio::spawn(async move {
+                    let reply = link.service.dispatcher.local.create_metadata_reply(&request).await;
+                    link.send_reserved_reply(&LinkReply::Metadata { id, reply }, reservation);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn send_reply(&self, reply: &LinkReply) {
+        self.queue_frame(encode(reply).into());
+    }
+
+    fn send_reserved_reply(&self, reply: &LinkReply, reservation: ShareReservation) {
+        self.queue_frame(Bytes::from_owner(ReservedReply { bytes: encode(reply), _reservation: reservation }));
+    }
+
+    fn queue_frame(&self, frame: Bytes) {
+        if self.replies.try_send(frame).is_err() {
+            self.close_token.cancel();
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Forwards one reader's sealed queries, resends those that are late, and combines the padded answers.
+//!
+//! A resend is the same ciphertext to the same operator, whose replica answers under a new nonce. Exactly one answer of
+//! each operator enters the sum.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, xor_bytes};
+use tpir_protocol::injected_faults::InjectedFaults;
+use tpir_protocol::lookup::Refusal;
+use tpir_protocol::relay::RelayedQuery;
+use tpir_protocol::relay_link::LinkRefusal;
+use tpir_protocol::sealing::PadNonce;
+
+use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
+use crate::operators::NoReplica;
+use crate::routes::Relay;
+
+/// The limit on one operator's transmissions of a query.
+const MAX_TRANSMISSION_COUNT: usize = 4;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// If another quorum exists, a member has failed once it has taken this multiple of the third answer's latency, and at
+/// least the margin longer. Two liars cannot make the third answer earlier than every honest one.
+const LATE_FACTOR: u32 = 4;
+const MIN_LATE_MARGIN: Duration = Duration::from_millis(300);
+
+pub(crate) struct CombinedAnswer {
+    /// In the order of the query's members.
+    pub nonces: Vec<PadNonce>,
+    pub sum: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ForwardingFailure {
+    pub operators: OperatorSet,
+    pub is_overloaded: bool,
+    pub is_version_refused: bool,
+}
+
+/// One relayed query in progress.
+struct Forwarding<'a> {
+    relay: &'a Relay,
+    query: &'a RelayedQuery<'a>,
+    faults: &'a InjectedFaults,
+    events: QueryEventSender,
+    members: Vec<Member>,
+    sum: Vec<u8>,
+    /// The time after which the members without an answer have failed, if another quorum exists.
+    late_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Member {
+    nonce: Option<PadNonce>,
+    transmissions: Vec<Transmission>,
+    resend_at: Option<Instant>,
+}
+
+struct Transmission {
+    link: Arc<Link>,
+    has_failed: bool,
+}
+
+impl ForwardingFailure {
+    fn from_operator(operator: OperatorId, refusal: Option<Refusal>) -> Self {
+        Self {
+            operators: OperatorSet::from_iter([operator]),
+            is_overloaded: refusal == Some(Refusal::Overloaded),
+            is_version_refused: matches!(refusal, Some(Refusal::VersionExpired | Refusal::VersionUnknown)),
+        }
+    }
+}
+
+/// Sends nothing unless every member has a replica with credit, so a refused lookup costs the operators nothing.
+pub(crate) async fn forward_query(
+    relay: &Relay,
+    query: &RelayedQuery<'_>,
+    faults: &InjectedFaults,
+) -> Result<CombinedAnswer, ForwardingFailure> {
+    let (started_at, (events, mut received_events)) = (Instant::now(), mpsc::unbounded_channel());
+    let members = Vec::from_iter(query.members.iter().map(|_| Member::default()));
+    let mut forwarding = Forwarding { relay, query, faults, events, members, sum: Vec::new(), late_at: None };
+    for (index, link) in forwarding.choose_first_replicas(started_at)?.into_iter().enumerate() {
+        relay.operators.get_operator(query.members[index].0).record_first_transmission();
+        if !forwarding.transmit_query(index, link, started_at) {
+            return Err(ForwardingFailure::from_operator(query.members[index].0, Some(Refusal::Overloaded)));
+        }
+    }
+    let deadline = started_at + QUERY_TIMEOUT;
+    while !forwarding.list_unanswered().is_empty() {
+        let timers = forwarding.members.iter().filter_map(|member| member.resend_at).chain(forwarding.late_at);
+        match timeout_at(timers.fold(deadline, Instant::min), received_events.recv()).await {
+            Ok(event) => {
+                let (tag, event) = event.expect("`forwarding` holds a sender");
+                forwarding.handle_event(tag, event, started_at)?;
+            }
+            Err(_) => forwarding.handle_timers(deadline)?,
+        }
+    }
+    let nonces = forwarding.members.iter().filter_map(|member| member.nonce).collect();
+    Ok(CombinedAnswer { nonces, sum: forwarding.sum })
+}
+
+impl Forwarding<'_> {
+    fn choose_first_replicas(&self, now: Instant) -> Result<Vec<Arc<Link>>, ForwardingFailure> {
+        let (mut links, mut failure) = (Vec::with_capacity(self.members.len()), ForwardingFailure::default());
+        for (index, &(operator, _)) in self.query.members.iter().enumerate() {
+            let member = OperatorSet::from_iter([operator]);
+            match self.choose_replica(index, now) {
+                Ok(link) if !is_silent(&link) || !self.has_other_quorum(member) => links.push(link),
+                result => {
+                    failure.operators |= member;
+                    failure.is_overloaded |= result.is_err_and(|reason| reason == NoReplica::Overloaded);
+                }
+            }
+        }
+        if failure.operators.is_empty() { Ok(links) } else { Err(failure) }
+    }
+
+    /// Prefers the replicas that have received the query least often, and skips those that have failed it.
+    fn choose_replica(&self, index: usize, now: Instant) -> Result<Arc<Link>, NoReplica> {
+        let ((operator, sealed), transmissions) = (&self.query.members[index], &self.members[index].transmissions);
+        let rank_link = |link: &Arc<Link>| {
+            let mut earlier = transmissions.iter().filter(|transmission| Arc::ptr_eq(&transmission.link, link));
+            earlier.try_fold(0, |count, transmission| (!transmission.has_failed).then_some(count + 1))
+        };
+        self.relay.operators.get_operator(*operator).choose_replica(&self.query.context, &sealed.key_id, rank_link, now)
+    }
+
+    /// Returns whether `link` has taken the query of the member at `index`.
+    fn transmit_query(&mut self, index: usize, link: Arc<Link>, now: Instant) -> bool {
+        let (member, faults) = (&mut self.members[index], self.faults);
+        let transmission_index = member.transmissions.len();
+        let query = OutgoingQuery {
+            context: self.query.context,
+            sealed: self.query.members[index].1,
+            is_resend: transmission_index > 0,
+            stall: (faults.stall_share > 0.0 && rand::random::<f64>() < faults.stall_share)
+                .then_some(faults.stall_duration),
+            events: &self.events,
+            tag: index * MAX_TRANSMISSION_COUNT + transmission_index,
+        };
+        let Some(timeout) = link.send_query(query, now) else { return false };
+        member.transmissions.push(Transmission { link, has_failed: false });
+        // The first two transmissions have the same timeout, since two stalls in a row are more likely than a slowdown.
+        member.resend_at = Some(now + timeout * (1 << transmission_index.saturating_sub(1)));
+        true
+    }
+
+    /// Returns whether a replica that is not silent has taken the query again. Only `is_late` resends need budget.
+    fn resend_query(&mut self, index: usize, is_late: bool, now: Instant) -> bool {
+        let operator = self.relay.operators.get_operator(self.query.members[index].0);
+        let link = self.choose_replica(index, now).ok().filter(|link| {
+            self.members[index].transmissions.len() < MAX_TRANSMISSION_COUNT
+                && !is_silent(link)
+                && (!is_late || operator.try_spend_resend())
+        });
+        let is_sent = link.is_some_and(|link| self.transmit_query(index, link, now));
+        self.relay.metrics.resends.inc_by(is_sent.into());
+        is_sent
+    }
+
+    fn handle_event(&mut self, tag: usize, event: QueryEvent, started_at: Instant) -> Result<(), ForwardingFailure> {
+        let (index, transmission_index, now) =
+            (tag / MAX_TRANSMISSION_COUNT, tag % MAX_TRANSMISSION_COUNT, Instant::now());
+        let operator = self.query.members[index].0;
+        if self.members[index].nonce.is_some() {
+            return Ok(());
+        }
+        let refusal = match event {
+            QueryEvent::Answer { nonce, padded_answers }
+                if padded_answers.len() == self.query.answer_bytes as usize =>
+            {
+                self.add_answer(index, nonce, &padded_answers, now - started_at, now);
+                return Ok(());
+            }
+            // The reader may be at fault, and then every replica would reply alike.
+            QueryEvent::Answer { .. } | QueryEvent::Refused(LinkRefusal::Invalid) => {
+                return Err(ForwardingFailure::from_operator(operator, None));
+            }
+            QueryEvent::Refused(LinkRefusal::Query(refusal)) => Some(refusal),
+            QueryEvent::Refused(LinkRefusal::UnknownKey) | QueryEvent::Lost | QueryEvent::Silent => None,
+        };
+        let transmissions = &mut self.members[index].transmissions;
+        transmissions[transmission_index].has_failed |= !matches!(event, QueryEvent::Silent);
+        let open_links =
+            Vec::from_iter(transmissions.iter().filter(|sent| !sent.has_failed).map(|sent| sent.link.clone()));
+        let can_succeed = open_links.iter().any(|link| !is_silent(link))
+            || self.resend_query(index, false, now)
+            || !open_links.is_empty() && !self.has_other_quorum(OperatorSet::from_iter([operator]));
+        if can_succeed { Ok(()) } else { Err(ForwardingFailure::from_operator(operator, refusal)) }
+    }
+
+    fn add_answer(&mut self, index: usize, nonce: PadNonce, padded_answers: &[u8], latency: Duration, now: Instant) {
+        (self.members[index].nonce, self.members[index].resend_at) = (Some(nonce), None);
+        if self.sum.is_empty() {
+            self.sum = padded_answers.to_vec();
+        } else {
+            xor_bytes(&mut self.sum, padded_answers);
+        }
+        self.faults.corrupt_answer(self.query.members[index].0, &mut self.sum, rand::random);
+        if self.members.len() - self.list_unanswered().len() == MAX_FAULT_COUNT + 1 {
+            self.late_at = Some(now + MIN_LATE_MARGIN.max(latency * (LATE_FACTOR - 1)));
+        }
+    }
+
+    fn handle_timers(&mut self, deadline: Instant) -> Result<(), ForwardingFailure> {
+        let (now, operators) = (Instant::now(), self.list_unanswered());
+        let is_late = self.late_at.take_if(|time| now >= *time).is_some() && self.has_other_quorum(operators);
+        if is_late || now >= deadline {
+            let unanswered = self.members.iter().filter(|member| member.nonce.is_none());
+            unanswered.flat_map(|member| &member.transmissions).for_each(|sent| sent.link.avoid_replica(now));
+            return Err(ForwardingFailure { operators, ..ForwardingFailure::default() });
+        }
+        for index in 0..self.members.len() {
+            if self.members[index].resend_at.take_if(|time| now >= *time).is_some() {
+                self.resend_query(index, true, now);
+            }
+        }
+        Ok(())
+    }
+
+    fn list_unanswered(&self) -> OperatorSet {
+        let members = self.query.members.iter().zip(&self.members);
+        members.filter(|(_, member)| member.nonce.is_none()).map(|((operator, _), _)| *operator).collect()
+    }
+
+    /// Returns whether the reader can do without `operators`. Otherwise it is better to wait for them.
+    fn has_other_quorum(&self, operators: OperatorSet) -> bool {
+        (self.relay.views.get_current().usable_operators - operators).len() >= QUORUM_SIZE
+    }
+}
+
+fn is_silent(link: &Link) -> bool {
+    link.lock_state().is_none_or(|state| state.is_silent())
+}

@@ -1,0 +1,59 @@
+//! The time that one replica takes to answer, from which follow its weight and the time of a resend.
+
+use std::time::Duration;
+
+const INITIAL_MEAN: Duration = Duration::from_millis(50);
+/// The weight of a new sample is one part in this many.
+const SMOOTHING_DIVISOR: u32 = 16;
+const DEVIATION_FACTOR: u32 = 4;
+/// Covers the timers of the relay and the scan server when a scan takes almost no time.
+const MIN_RESEND_MARGIN: Duration = Duration::from_millis(20);
+
+/// Smoothed like the round trip of a TCP connection (RFC 6298).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LatencyEstimate {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Default for LatencyEstimate {
+    fn default() -> Self {
+        Self { mean: INITIAL_MEAN, deviation: INITIAL_MEAN / 2 }
+    }
+}
+
+impl LatencyEstimate {
+    /// A sample counts as at most the resend timeout, so that a rare stall does not delay the next resend.
+    pub fn record_sample(&mut self, latency: Duration) {
+        let sample = latency.min(self.compute_resend_timeout());
+        let smooth = |old: Duration, new: Duration| (old * (SMOOTHING_DIVISOR - 1) + new) / SMOOTHING_DIVISOR;
+        *self = Self { mean: smooth(self.mean, sample), deviation: smooth(self.deviation, sample.abs_diff(self.mean)) };
+    }
+
+    pub fn get_mean(&self) -> Duration {
+        self.mean
+    }
+
+    pub fn compute_resend_timeout(&self) -> Duration {
+        self.mean + (DEVIATION_FACTOR * self.deviation).max(self.mean / 4).max(MIN_RESEND_MARGIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn estimate_timeout_ms(samples_ms: impl Iterator<Item = u64>) -> u128 {
+        let mut estimate = LatencyEstimate::default();
+        samples_ms.for_each(|sample| estimate.record_sample(Duration::from_millis(sample)));
+        estimate.compute_resend_timeout().as_millis()
+    }
+
+    #[test]
+    fn rare_stalls_hardly_raise_the_timeout_but_a_lasting_delay_does() {
+        let with_stalls = estimate_timeout_ms((1..=500).map(|index| if index % 50 == 0 { 2040 } else { 40 }));
+        assert!((60..70).contains(&with_stalls), "{with_stalls} ms");
+        let after_slowdown = estimate_timeout_ms([40; 500].into_iter().chain([400; 60]));
+        assert!(after_slowdown > 400, "{after_slowdown} ms");
+    }
+}

@@ -1,0 +1,63 @@
+//! The relay: gives a reader one connection for a lookup. It forwards sealed queries to the operators' scan servers, and
+//! returns the XOR of their padded answers.
+//!
+//! It stores nothing, and sees only ciphertext. `docs/relay.md` describes the design.
+
+mod config;
+mod forwarding;
+mod latency;
+mod link;
+mod metrics;
+mod operators;
+mod routes;
+mod view;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tokio::sync::Semaphore;
+use tpir_server_runtime::{Node, PeerIdentity};
+
+pub use crate::config::{Config, RelaySettings};
+use crate::metrics::Metrics;
+use crate::operators::Operators;
+use crate::routes::{Relay, create_router};
+use crate::view::ViewPublisher;
+
+/// Runs a relay until it is told to shut down.
+pub fn run(config: Config) -> Result<()> {
+    let thread_count = config.relay.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(thread_count.get()).enable_all().build();
+    let runtime = runtime.context("cannot start the async runtime")?;
+    let result = runtime.block_on(serve(config));
+    // A name resolution in progress must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
+    let node = Node::start("relay", &node).await?;
+    let identity = node.own_identity();
+    ensure!(
+        identity == PeerIdentity::Relay,
+        "a relay needs a certificate from the relay CA, but node.identity belongs to {identity}"
+    );
+    let metrics = Metrics::register(&node);
+    let operators = Operators::new(node.get_root_state());
+    let publisher = ViewPublisher::new(node.clone(), operators.clone(), metrics.clone());
+    let views = publisher.get_views();
+    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(operators.clone().maintain_links(node.clone())));
+    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(publisher.publish_views()));
+
+    let relay = Relay {
+        operators,
+        views: views.clone(),
+        metrics,
+        load_controller: node.load_controller().clone(),
+        query_memory: Semaphore::new((settings.max_query_memory_mib.get() as usize) << 20),
+        accepts_injected_faults: settings.accepts_injected_faults,
+    };
+    node.set_readiness_check(move || views.get_current().is_usable());
+    node.serve(create_router(Arc::new(relay))).await
+}

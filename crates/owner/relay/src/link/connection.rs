@@ -1,0 +1,174 @@
+//! Keeps a link connected, and applies the frames that its scan server sends. The server may be a liar.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tpir_protocol::encode;
+use tpir_protocol::lookup::Refusal;
+use tpir_protocol::relay_link::{
+    HEARTBEAT_INTERVAL, KEEP_ALIVE_INTERVAL, LinkRefusal, LinkReply, LinkRequest, RequestId,
+};
+use tpir_server_runtime::RootState;
+use tpir_transport::{BoxError, TlsClientConfig, run_relay_link};
+
+use super::{Link, LinkState, MAX_MISSED_HEARTBEAT_COUNT, QueryEvent};
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// A link is closed after this many heartbeat intervals without a frame, which is 6 s. That outlasts a pause of the server.
+const MAX_SILENT_HEARTBEAT_COUNT: u32 = 240;
+/// A link is closed if a query has had no reply for this long, since the query would hold its credit for ever.
+const MAX_QUERY_AGE: Duration = Duration::from_secs(30);
+const MAX_QUEUED_REQUEST_COUNT: usize = 1 << 16;
+/// Bounds the queries that a replica can make the relay remember.
+const MAX_CREDIT: u32 = 1 << 14;
+
+impl Link {
+    /// Reconnects after each failure. Never returns.
+    pub async fn maintain_connection(self: Arc<Self>, tls: TlsClientConfig, root: Arc<RootState>) {
+        let (mut delay, mut previous_error) = (MIN_RECONNECT_DELAY, String::new());
+        loop {
+            let started_at = Instant::now();
+            let result = self.run_connection(&tls, &root).await;
+            if started_at.elapsed() > MAX_RECONNECT_DELAY {
+                delay = MIN_RECONNECT_DELAY;
+            }
+            self.close_link();
+            let error = result.map_or_else(|error| error.to_string(), |()| "the server has closed the link".into());
+            if error != previous_error {
+                tracing::warn!(address = self.address, error, "no link to a scan server");
+                previous_error = error;
+            }
+            sleep(delay).await;
+            delay = MAX_RECONNECT_DELAY.min(2 * delay);
+        }
+    }
+
+    /// Fails the pending requests.
+    pub fn close_link(&self) {
+        let Some(state) = self.state.lock().take() else { return };
+        for query in state.pending_queries.into_values() {
+            _ = query.events.send((query.tag, QueryEvent::Lost));
+        }
+        self.changes.notify_one();
+    }
+
+    /// The link counts as open from the server's first frame, which also shows that it has accepted the relay's certificate.
+    async fn run_connection(self: &Arc<Self>, tls: &TlsClientConfig, root: &RootState) -> Result<(), BoxError> {
+        let (requests, outgoing_frames) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+        let handle_frame = |frame| {
+            self.state.lock().get_or_insert_with(|| LinkState::new(requests.clone()));
+            self.handle_frame(frame, root)
+        };
+        tokio::select! {
+            biased;
+            result = run_relay_link(&self.address, tls, outgoing_frames, handle_frame) => result,
+            error = self.monitor_replica(&requests) => Err(error.into()),
+        }
+    }
+
+    /// Counts intervals instead of time, so that a pause of the relay itself makes no replica silent. Returns the reason to close.
+    async fn monitor_replica(&self, requests: &mpsc::Sender<Bytes>) -> &'static str {
+        let (mut heartbeats, mut keep_alives) = (interval(HEARTBEAT_INTERVAL), interval(KEEP_ALIVE_INTERVAL));
+        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        keep_alives.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let started_at = Instant::now();
+        loop {
+            tokio::select! {
+                _ = heartbeats.tick() => {
+                    if self.record_heartbeat_interval() > MAX_SILENT_HEARTBEAT_COUNT {
+                        return "the server has stopped sending heartbeats";
+                    }
+                }
+                now = keep_alives.tick() => {
+                    _ = requests.try_send(encode(&LinkRequest::KeepAlive).into());
+                    let oldest_request_time = match self.lock_state() {
+                        Some(state) => state.pending_queries.values().map(|query| query.sent_at).min(),
+                        None => Some(started_at),
+                    };
+                    if oldest_request_time.is_some_and(|time| now > time + MAX_QUERY_AGE) {
+                        return "the server has left a request without a reply";
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the number of intervals since the last frame.
+    fn record_heartbeat_interval(&self) -> u32 {
+        let Some(mut state) = self.lock_state() else { return 0 };
+        state.missed_heartbeat_count += 1;
+        if state.missed_heartbeat_count == MAX_MISSED_HEARTBEAT_COUNT + 1 {
+            state.pending_queries.values().for_each(|query| _ = query.events.send((query.tag, QueryEvent::Silent)));
+            self.changes.notify_one();
+        }
+        state.missed_heartbeat_count
+    }
+
+    fn handle_frame(self: &Arc<Self>, frame: Bytes, root: &RootState) -> Result<(), BoxError> {
+        let reply = LinkReply::decode_frame(&frame)?;
+        let Some(mut state) = self.lock_state() else { return Ok(()) };
+        if state.is_silent() || matches!(reply, LinkReply::Status(_) | LinkReply::Key(_) | LinkReply::Root(_)) {
+            self.changes.notify_one();
+        }
+        state.missed_heartbeat_count = 0;
+        match reply {
+            LinkReply::Heartbeat { credit } => state.credit = credit.min(MAX_CREDIT),
+            LinkReply::Status(status) => state.status = status,
+            LinkReply::Key(key) => state.announced_key = Some(key),
+            LinkReply::Root(update) => {
+                // The other links and this server's next frames bring the document if this copy is unusable.
+                _ = root.adopt_update(update).inspect_err(|error| tracing::debug!(%error, "ignoring a root document"));
+            }
+            LinkReply::Metadata { id, reply } => {
+                _ = state.pending_metadata.remove(&id).map(|sender| sender.send(reply))
+            }
+            LinkReply::Refused { id, refusal } => {
+                if refusal == LinkRefusal::Query(Refusal::Overloaded) {
+                    state.credit = 0;
+                }
+                state.finish_query(id, QueryEvent::Refused(refusal));
+            }
+            LinkReply::Answer { id, nonce, padded_answers } => {
+                let event = QueryEvent::Answer { nonce, padded_answers: frame.slice_ref(padded_answers) };
+                match state.pending_queries.get(&id).and_then(|query| query.stall) {
+                    None => state.finish_query(id, event),
+                    Some(stall) => self.finish_query_later(id, event, stall, state.requests.clone()),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The stalled reply stays pending and counts as a slow sample, as it would if the network had delayed it.
+    fn finish_query_later(
+        self: &Arc<Self>,
+        id: RequestId,
+        event: QueryEvent,
+        stall: Duration,
+        requests: mpsc::Sender<Bytes>,
+    ) {
+        let link = self.clone();
+        tokio::spawn(async move {
+            sleep(stall).await;
+            if let Some(mut state) = link.lock_state().filter(|state| state.requests.same_channel(&requests)) {
+                state.finish_query(id, event);
+            }
+        });
+    }
+}
+
+impl LinkState {
+    fn finish_query(&mut self, id: RequestId, event: QueryEvent) {
+        let Some(query) = self.pending_queries.remove(&id) else { return };
+        self.pending_share_count -= u32::from(query.context.share_count);
+        if matches!(event, QueryEvent::Answer { .. }) && !query.context.is_full {
+            self.latencies[query.context.matrix].record_sample(query.sent_at.elapsed());
+        }
+        // The receiver is gone if another replica has answered first, or if the reader has left.
+        _ = query.events.send((query.tag, event));
+    }
+}

@@ -1,0 +1,191 @@
+//! One scan server as the relay sees it: its status, its credit, and the requests that await its replies.
+
+mod connection;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+use tpir_protocol::encode;
+use tpir_protocol::lookup::{MetadataReply, MetadataRequest};
+use tpir_protocol::relay_link::{LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
+use tpir_protocol::sealing::{AnnouncedKey, PadNonce, QueryContext, SealedQuery};
+use tpir_table::{MatrixId, PerMatrix};
+
+use crate::latency::LatencyEstimate;
+
+/// A replica is silent after this many heartbeat intervals without a frame, which is 100 ms.
+const MAX_MISSED_HEARTBEAT_COUNT: u32 = 4;
+/// A replica that has left a query unanswered is avoided for this long. Each repetition doubles it.
+const MIN_AVOIDANCE: Duration = Duration::from_secs(1);
+const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
+
+/// What a link tells the sender of a query, with the sender's tag.
+pub(crate) type QueryEventSender = mpsc::UnboundedSender<(usize, QueryEvent)>;
+
+pub(crate) enum QueryEvent {
+    Answer {
+        nonce: PadNonce,
+        padded_answers: Bytes,
+    },
+    Refused(LinkRefusal),
+    /// The link has closed, so no reply will come.
+    Lost,
+    /// The replica has missed its heartbeats. A reply may still follow.
+    Silent,
+}
+
+pub(crate) struct Link {
+    pub address: String,
+    /// Notified when anything changes that the view depends on.
+    changes: Arc<Notify>,
+    /// One permit for each byte that the operator's links have yet to send.
+    queue_permits: Arc<Semaphore>,
+    /// `None` while the link is closed.
+    state: Mutex<Option<LinkState>>,
+}
+
+pub(crate) struct LinkState {
+    pub status: ReplicaStatus,
+    pub announced_key: Option<AnnouncedKey>,
+    pub latencies: PerMatrix<LatencyEstimate>,
+    credit: u32,
+    pending_share_count: u32,
+    missed_heartbeat_count: u32,
+    /// Until when the replica is avoided, and for how long that was.
+    avoidance: Option<(Instant, Duration)>,
+    requests: mpsc::Sender<Bytes>,
+    last_request_id: RequestId,
+    pending_queries: HashMap<RequestId, PendingQuery>,
+    pending_metadata: HashMap<RequestId, oneshot::Sender<MetadataReply>>,
+}
+
+/// A query counts against the credit until the replica replies, even if its lookup has ended.
+struct PendingQuery {
+    sent_at: Instant,
+    context: QueryContext,
+    /// The delay of the reply, if the reader has injected a stall.
+    stall: Option<Duration>,
+    events: QueryEventSender,
+    tag: usize,
+}
+
+/// One transmission of a sealed query.
+pub(crate) struct OutgoingQuery<'a> {
+    pub context: QueryContext,
+    pub sealed: SealedQuery<'a>,
+    pub is_resend: bool,
+    pub stall: Option<Duration>,
+    pub events: &'a QueryEventSender,
+    pub tag: usize,
+}
+
+/// An encoded request, which holds its permits until the connection has taken it.
+struct QueuedRequest {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for QueuedRequest {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Link {
+    pub fn new(address: String, changes: Arc<Notify>, queue_permits: Arc<Semaphore>) -> Arc<Self> {
+        Arc::new(Self { address, changes, queue_permits, state: Mutex::default() })
+    }
+
+    /// Returns `None` while the link is closed.
+    pub fn lock_state(&self) -> Option<MappedMutexGuard<'_, LinkState>> {
+        MutexGuard::try_map(self.state.lock(), Option::as_mut).ok()
+    }
+
+    /// Returns the time after which the query counts as late, or `None` if the link cannot take it.
+    pub fn send_query(&self, query: OutgoingQuery, now: Instant) -> Option<Duration> {
+        let OutgoingQuery { context, sealed, is_resend, stall, events, tag } = query;
+        let mut state = self.lock_state()?;
+        let id = self.queue_request(&mut state, |id| LinkRequest::Query { id, context, is_resend, sealed })?;
+        state.pending_share_count += u32::from(context.share_count);
+        state.pending_queries.insert(id, PendingQuery { sent_at: now, context, stall, events: events.clone(), tag });
+        // A full query takes about twice the work of a mask.
+        Some(state.latencies[context.matrix].compute_resend_timeout() * (1 + u32::from(context.is_full)))
+    }
+
+    /// Returns `None` if the link closes first.
+    pub async fn fetch_metadata(&self, request: MetadataRequest) -> Option<MetadataReply> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.lock_state()?;
+            let id = self.queue_request(&mut state, |id| LinkRequest::Metadata { id, request })?;
+            state.pending_metadata.retain(|_, sender| !sender.is_closed());
+            state.pending_metadata.insert(id, sender);
+        }
+        receiver.await.ok()
+    }
+
+    /// Makes the relay and its readers prefer other replicas for a while, because this one has left a query unanswered.
+    pub fn avoid_replica(&self, now: Instant) {
+        let Some(mut state) = self.lock_state().filter(|state| !state.is_avoided(now)) else { return };
+        let recent = state.avoidance.filter(|&(until, duration)| now < until + duration);
+        let duration = recent.map_or(MIN_AVOIDANCE, |(_, duration)| MAX_AVOIDANCE.min(2 * duration));
+        state.avoidance = Some((now + duration, duration));
+        self.changes.notify_one();
+    }
+
+    fn queue_request<'a>(
+        &self,
+        state: &mut LinkState,
+        create_request: impl FnOnce(RequestId) -> LinkRequest<'a>,
+    ) -> Option<RequestId> {
+        state.last_request_id += 1;
+        let bytes = encode(&create_request(state.last_request_id));
+        let permit = self.queue_permits.clone().try_acquire_many_owned(bytes.len().try_into().ok()?).ok()?;
+        state.requests.try_send(Bytes::from_owner(QueuedRequest { bytes, _permit: permit })).ok()?;
+        Some(state.last_request_id)
+    }
+}
+
+impl LinkState {
+    fn new(requests: mpsc::Sender<Bytes>) -> Self {
+        Self {
+            status: ReplicaStatus::default(),
+            announced_key: None,
+            latencies: PerMatrix::default(),
+            credit: 0,
+            pending_share_count: 0,
+            missed_heartbeat_count: 0,
+            avoidance: None,
+            requests,
+            last_request_id: 0,
+            pending_queries: HashMap::new(),
+            pending_metadata: HashMap::new(),
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.missed_heartbeat_count > MAX_MISSED_HEARTBEAT_COUNT
+    }
+
+    pub fn is_avoided(&self, now: Instant) -> bool {
+        self.avoidance.is_some_and(|(until, _)| now < until)
+    }
+
+    pub fn has_credit(&self, share_count: u8) -> bool {
+        self.pending_share_count + u32::from(share_count) <= self.credit
+    }
+
+    /// Returns the newest version that the replica claims, which is unverified.
+    pub fn get_newest_version(&self) -> Option<u64> {
+        Some(self.status.range.as_ref()?.newest.as_ref()?.get_claimed_version())
+    }
+
+    pub fn get_mean_latency(&self, matrix: MatrixId) -> Duration {
+        self.latencies[matrix].get_mean()
+    }
+}

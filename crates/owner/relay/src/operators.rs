@@ -1,0 +1,163 @@
+//! The links to each operator's scan servers, and the choice of a replica for a query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::deployment::{OperatorDescriptor, split_address};
+use tpir_protocol::lookup::{MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT};
+use tpir_protocol::sealing::{KeyId, QueryContext};
+use tpir_server_runtime::{Node, RootState};
+
+use crate::link::Link;
+
+const LINK_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// Bounds the requests that wait for the sockets of one operator, so that one which stops reading affects no other.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// Each first transmission earns this part of a resend, so resends cannot multiply the load of a slow operator.
+const RESEND_FRACTION: f64 = 0.1;
+const MAX_SAVED_RESEND_COUNT: f64 = 100.0;
+
+pub(crate) struct Operators {
+    /// Notified when anything changes that the view depends on.
+    pub changes: Arc<Notify>,
+    root: Arc<RootState>,
+    operators: [Operator; OPERATOR_COUNT],
+}
+
+pub(crate) struct Operator {
+    pub links: ArcSwap<Vec<Arc<Link>>>,
+    queue_permits: Arc<Semaphore>,
+    resend_budget: Mutex<f64>,
+}
+
+/// Why an operator cannot take a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NoReplica {
+    /// No open link serves a version and holds the query's key.
+    Unavailable,
+    /// Some do, but they have used their credit.
+    Overloaded,
+}
+
+/// The tasks that run one operator's links, under one CA.
+#[derive(Default)]
+struct LinkTasks {
+    ca_certificate_pem: String,
+    tasks: Vec<(Arc<Link>, AbortOnDropHandle<()>)>,
+}
+
+impl Operators {
+    pub fn new(root: Arc<RootState>) -> Arc<Self> {
+        Arc::new(Self { changes: Arc::default(), root, operators: std::array::from_fn(|_| Operator::new()) })
+    }
+
+    pub fn get_operator(&self, id: OperatorId) -> &Operator {
+        &self.operators[id.index()]
+    }
+
+    /// Keeps a link to each endpoint in the newest root document, and to each that an operator advertises. Never returns.
+    pub async fn maintain_links(self: Arc<Self>, node: Node) {
+        let mut tasks: [LinkTasks; OPERATOR_COUNT] = Default::default();
+        loop {
+            for (descriptor, tasks) in self.root.get_newest_deployment().operators.iter().zip(&mut tasks) {
+                if let Err(error) = self.update_links(&node, descriptor, tasks) {
+                    tracing::warn!(operator = %descriptor.id, error = format!("{error:#}"), "cannot open a link");
+                }
+            }
+            tokio::time::sleep(LINK_UPDATE_INTERVAL).await;
+        }
+    }
+
+    /// An open link stays while its server drains, although no server advertises it any more.
+    fn update_links(&self, node: &Node, descriptor: &OperatorDescriptor, links: &mut LinkTasks) -> Result<()> {
+        let operator = self.get_operator(descriptor.id);
+        let is_replaced = links.ca_certificate_pem != descriptor.ca_certificate_pem;
+        links.ca_certificate_pem.clone_from(&descriptor.ca_certificate_pem);
+        let states = links.tasks.iter().filter(|_| !is_replaced).filter_map(|(link, _)| link.lock_state());
+        let advertised = states.flat_map(|state| state.status.addresses.clone());
+        let is_valid = |address: &String| address.len() <= MAX_ADDRESS_BYTES && split_address(address).is_ok();
+        let addresses = Vec::from_iter(descriptor.endpoints.iter().cloned().chain(advertised.filter(is_valid)));
+        let is_obsolete = |(link, _): &mut (Arc<Link>, _)| {
+            is_replaced || link.lock_state().is_none() && !addresses.contains(&link.address)
+        };
+        for (link, task) in links.tasks.extract_if(.., is_obsolete) {
+            drop(task);
+            link.close_link();
+        }
+        let result = addresses.into_iter().try_for_each(|address| {
+            if links.tasks.len() < MAX_ENDPOINT_COUNT && links.tasks.iter().all(|(link, _)| link.address != address) {
+                let tls = node.create_peer_tls(&descriptor.ca_certificate_pem)?;
+                let link = Link::new(address, self.changes.clone(), operator.queue_permits.clone());
+                let task = tokio::spawn(link.clone().maintain_connection(tls, self.root.clone()));
+                links.tasks.push((link, AbortOnDropHandle::new(task)));
+            }
+            Ok(())
+        });
+        operator.links.store(Arc::new(links.tasks.iter().map(|(link, _)| link.clone()).collect()));
+        result
+    }
+}
+
+impl Operator {
+    fn new() -> Self {
+        Self {
+            links: ArcSwap::default(),
+            queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            resend_budget: Mutex::new(MAX_SAVED_RESEND_COUNT),
+        }
+    }
+
+    /// Returns the best replica that `rank_link` does not exclude with `None`. Lower ranks are better. Among equal
+    /// replicas, it draws one with a weight that falls with the square of its measured latency.
+    pub fn choose_replica(
+        &self,
+        context: &QueryContext,
+        key_id: &KeyId,
+        rank_link: impl Fn(&Arc<Link>) -> Option<usize>,
+        now: Instant,
+    ) -> Result<Arc<Link>, NoReplica> {
+        let (links, mut failure) = (self.links.load(), NoReplica::Unavailable);
+        let candidates = links.iter().filter_map(|link| {
+            let (rank, state) = (rank_link(link)?, link.lock_state()?);
+            let newest_version = state.get_newest_version().filter(|_| state.status.key_ids.contains(key_id))?;
+            if !state.has_credit(context.share_count) {
+                failure = NoReplica::Overloaded;
+                return None;
+            }
+            let is_undesirable = state.status.is_draining || state.is_avoided(now);
+            // The least of exponential draws belongs to each replica with a probability in proportion to its rate.
+            let draw =
+                -rand::random::<f64>().ln() * (state.get_mean_latency(context.matrix).as_micros() as f64).powi(2);
+            Some(((state.is_silent(), newest_version < context.version, rank, is_undesirable, draw as u64), link))
+        });
+        let best = candidates.min_by_key(|&(order, _)| order).map(|(_, link)| link.clone());
+        best.ok_or(failure)
+    }
+
+    /// Returns whether some replica that is not silent serves a version and has credit for `share_count` shares.
+    pub fn has_capacity(&self, share_count: u8) -> bool {
+        let links = self.links.load();
+        let mut states = links.iter().filter_map(|link| link.lock_state());
+        states.any(|state| !state.is_silent() && state.get_newest_version().is_some() && state.has_credit(share_count))
+    }
+
+    pub fn record_first_transmission(&self) {
+        let mut budget = self.resend_budget.lock();
+        *budget = MAX_SAVED_RESEND_COUNT.min(*budget + RESEND_FRACTION);
+    }
+
+    /// Returns whether a query that is merely late may be sent again.
+    pub fn try_spend_resend(&self) -> bool {
+        let mut budget = self.resend_budget.lock();
+        let is_allowed = *budget >= 1.0;
+        *budget -= f64::from(is_allowed);
+        is_allowed
+    }
+}

@@ -1,0 +1,125 @@
+//! HTTP handlers for readers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorSet};
+use tpir_protocol::encode;
+use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
+use tpir_protocol::relay::{
+    MAX_RELAYED_QUERY_BYTES, PART_PATH_PREFIX, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply,
+    VIEW_PATH, get_complete_view_path,
+};
+use tpir_server_runtime::{GateFraction, LoadController, Rejection, decode_request, read_request};
+use tpir_table::{Hash, MatrixId};
+
+use crate::forwarding::{CombinedAnswer, ForwardingFailure, forward_query};
+use crate::metrics::Metrics;
+use crate::operators::Operators;
+use crate::view::Views;
+
+/// A shared cache may reuse a view for a second. A browser must not, since its floor may have passed that view.
+const VIEW_CACHE_CONTROL: &str = "max-age=0, s-maxage=1";
+const PART_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
+/// Credit returns as fast as the operators answer, so the wait is short.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+pub(crate) struct Relay {
+    pub operators: Arc<Operators>,
+    pub views: Arc<Views>,
+    pub metrics: Metrics,
+    /// Sheds new connections when the relay's own threads or link are the bottleneck.
+    pub load_controller: Arc<Mutex<LoadController>>,
+    /// One permit for each byte of `max_query_memory_mib`.
+    pub query_memory: Semaphore,
+    pub accepts_injected_faults: bool,
+}
+
+/// A body with its `Cache-Control` header.
+type CacheableReply = ([(HeaderName, &'static str); 1], Bytes);
+
+pub(crate) fn create_router(relay: Arc<Relay>) -> Router {
+    let route_view = |matrix| get(move |State(relay): State<Arc<Relay>>| async move { get_view(&relay, matrix) });
+    let router = Router::new()
+        .route(RELAYED_QUERY_PATH, post(handle_query))
+        .route(VIEW_PATH, route_view(None))
+        .route(&format!("{PART_PATH_PREFIX}{{hash}}"), get(handle_part));
+    let add_route = |router: Router<_>, matrix| router.route(get_complete_view_path(matrix), route_view(Some(matrix)));
+    MatrixId::ALL.into_iter().fold(router, add_route).with_state(relay)
+}
+
+fn get_view(relay: &Relay, included_matrix: Option<MatrixId>) -> CacheableReply {
+    let view = relay.views.get_current();
+    let reply = included_matrix.map_or(&view.reply, |matrix| &view.complete_replies[matrix]);
+    ([(header::CACHE_CONTROL, VIEW_CACHE_CONTROL)], reply.clone())
+}
+
+async fn handle_part(State(relay): State<Arc<Relay>>, Path(hash): Path<String>) -> (StatusCode, CacheableReply) {
+    match <Hash as hex::FromHex>::from_hex(hash).ok().and_then(|hash| relay.views.find_part(&hash)) {
+        Some(part) => (StatusCode::OK, ([(header::CACHE_CONTROL, PART_CACHE_CONTROL)], part)),
+        // Another relay behind the same cache may have the part. Status 404 would make a native client reconnect.
+        None => (StatusCode::GONE, ([(header::CACHE_CONTROL, "no-store")], "this relay has no such part".into())),
+    }
+}
+
+async fn handle_query(
+    State(relay): State<Arc<Relay>>,
+    Extension(gate_fraction): Extension<GateFraction>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Rejection> {
+    let faults = parse_injected_faults(&relay, &headers)?;
+    let body = read_request(body, MAX_RELAYED_QUERY_BYTES).await?;
+    let query: RelayedQuery = decode_request(&body)?;
+    query.validate().map_err(|reason| (StatusCode::BAD_REQUEST, reason.into()))?;
+    let received_at = Instant::now();
+    relay.load_controller.lock().record_query(rand::random(), gate_fraction, Duration::ZERO, received_at);
+    // The sum and its encoding are in memory together.
+    let result = match relay.query_memory.try_acquire_many(body.len() as u32 + 2 * query.answer_bytes) {
+        Ok(_permit) => Some(forward_query(&relay, &query, &faults).await),
+        Err(_) => None,
+    };
+    let outcome = match &result {
+        Some(Ok(CombinedAnswer { nonces, sum })) => {
+            relay.metrics.count_query("answered");
+            relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
+            relay.load_controller.lock().record_answer(Instant::now());
+            RelayedOutcome::Answer { nonces: nonces.clone(), sum }
+        }
+        Some(Err(failure)) if !is_overloaded(&relay, failure, query.context.share_count) => {
+            relay.metrics.count_query("failed");
+            RelayedOutcome::Failed { operators: failure.operators, is_version_refused: failure.is_version_refused }
+        }
+        Some(Err(_)) | None => {
+            relay.metrics.count_query("overloaded");
+            RelayedOutcome::Overloaded { retry_after_ms: RETRY_AFTER.as_millis() as u32 }
+        }
+    };
+    let view = relay.views.get_current();
+    let includes_view = query.needs_view || matches!(outcome, RelayedOutcome::Failed { .. });
+    Ok(encode(&RelayedReply { outcome, view: includes_view.then_some(&view.reply) }))
+}
+
+/// Two operators cannot make the relay shed a lookup: the reader then tries a quorum without them.
+fn is_overloaded(relay: &Relay, failure: &ForwardingFailure, share_count: u8) -> bool {
+    let lacks_capacity =
+        |id| failure.operators.contains(id) || !relay.operators.get_operator(id).has_capacity(share_count);
+    failure.is_overloaded && OperatorSet::ALL.filter(lacks_capacity).len() > MAX_FAULT_COUNT
+}
+
+fn parse_injected_faults(relay: &Relay, headers: &HeaderMap) -> Result<InjectedFaults, Rejection> {
+    let Some(value) = headers.get(INJECTED_FAULTS_HEADER) else { return Ok(InjectedFaults::default()) };
+    if !relay.accepts_injected_faults {
+        return Err((StatusCode::FORBIDDEN, "this relay does not set relay.accepts_injected_faults".into()));
+    }
+    let faults = InjectedFaults::parse_header(value.as_bytes());
+    faults.ok_or_else(|| (StatusCode::BAD_REQUEST, format!("the {INJECTED_FAULTS_HEADER} header is malformed")))
+}

@@ -1,0 +1,84 @@
+//! What each operator claims to serve, according to its best replica. Two of the operators may lie.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_protocol::lookup::ServedRange;
+use tpir_table::SignedManifest;
+
+use crate::link::Link;
+use crate::operators::Operators;
+
+pub(super) struct Claims([Option<Claim>; OPERATOR_COUNT]);
+
+pub(super) struct Claim {
+    pub link: Arc<Link>,
+    pub newest: SignedManifest,
+    versions: RangeInclusive<u64>,
+    is_silent: bool,
+    /// The replica is draining or avoided.
+    is_undesirable: bool,
+    is_feed_stalled: bool,
+    suspects: OperatorSet,
+}
+
+impl Claims {
+    /// An operator has no claim unless `has_key`, since no reader could seal a query to it.
+    pub fn collect(operators: &Operators, has_key: impl Fn(OperatorId) -> bool, now: Instant) -> Self {
+        let read_claim = |link: &Arc<Link>| {
+            let state = link.lock_state()?;
+            let ServedRange { oldest_version, newest, is_feed_stalled } = state.status.range.clone()?;
+            Some(Claim {
+                link: link.clone(),
+                versions: oldest_version..=state.get_newest_version()?,
+                newest: newest?,
+                is_silent: state.is_silent(),
+                is_undesirable: state.status.is_draining || state.is_avoided(now),
+                is_feed_stalled,
+                suspects: state.status.suspects,
+            })
+        };
+        let rank_claim = |claim: &Claim| {
+            (claim.is_silent, claim.is_undesirable, claim.is_feed_stalled, Reverse(*claim.versions.end()))
+        };
+        let mut claims = [const { None }; OPERATOR_COUNT];
+        for id in OperatorSet::ALL.filter(has_key).iter() {
+            claims[id.index()] =
+                operators.get_operator(id).links.load().iter().filter_map(read_claim).min_by_key(rank_claim);
+        }
+        Self(claims)
+    }
+
+    pub fn get_claim(&self, operator: OperatorId) -> Option<&Claim> {
+        self.0[operator.index()].as_ref()
+    }
+
+    /// Returns the operators that claim to serve `version`, silent ones included.
+    pub fn list_supporters(&self, version: u64) -> OperatorSet {
+        self.list_operators(|claim| claim.versions.contains(&version))
+    }
+
+    pub fn list_responsive(&self) -> OperatorSet {
+        self.list_operators(|claim| !claim.is_silent)
+    }
+
+    /// Returns the operators that readers should ask first. A suspect must be named by three operators, so one honest one.
+    pub fn list_preferred(&self) -> OperatorSet {
+        let is_suspect = |id| self.list_operators(|claim| claim.suspects.contains(id)).len() > MAX_FAULT_COUNT;
+        self.list_operators(|claim| !claim.is_silent && !claim.is_undesirable).filter(|id| !is_suspect(id))
+    }
+
+    /// Returns the rank of `version` among the candidates; higher is better. An operator whose feed has stalled does not
+    /// count, since it would hold every lookup at its last version until its lease expires.
+    pub fn rank_version(&self, version: u64) -> (usize, u64) {
+        let advancing = self.list_operators(|claim| !claim.is_feed_stalled) & self.list_preferred();
+        ((self.list_supporters(version) & advancing).len(), version)
+    }
+
+    fn list_operators(&self, predicate: impl Fn(&Claim) -> bool) -> OperatorSet {
+        OperatorSet::ALL.filter(|id| self.get_claim(id).is_some_and(&predicate))
+    }
+}

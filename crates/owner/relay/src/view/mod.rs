@@ -1,0 +1,157 @@
+//! Builds the view that readers download, whenever a link reports a change.
+
+mod claims;
+mod keys;
+mod parts;
+mod references;
+mod versions;
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use arc_swap::{ArcSwap, Guard};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep};
+use tpir_pir::{OperatorSet, QUORUM_SIZE};
+use tpir_protocol::deployment::Deployment;
+use tpir_protocol::encode;
+use tpir_protocol::relay::{Candidate, KeyList, View, ViewReply};
+use tpir_sealing::AnnouncementVerifier;
+use tpir_server_runtime::Node;
+use tpir_table::{Hash, PerMatrix};
+
+use self::claims::Claims;
+use self::keys::KeySelector;
+use self::parts::PartStore;
+use self::references::Checkpoints;
+use self::versions::VersionCache;
+use crate::metrics::Metrics;
+use crate::operators::Operators;
+
+/// Bounds the CPU time that an operator can consume with a stream of changes.
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(5);
+/// Announcements and avoidances also end without a message.
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What the handlers serve.
+#[derive(Default)]
+pub(crate) struct Views {
+    current: ArcSwap<PublishedView>,
+    parts: RwLock<PartStore>,
+}
+
+#[derive(Default)]
+pub(crate) struct PublishedView {
+    /// The operators that serve the recommended version, have a valid announcement and are not silent.
+    pub usable_operators: OperatorSet,
+    /// The encoded [`ViewReply`] without parts.
+    pub reply: Bytes,
+    /// The same with the parts of each matrix.
+    pub complete_replies: PerMatrix<Bytes>,
+}
+
+pub(crate) struct ViewPublisher {
+    node: Node,
+    operators: Arc<Operators>,
+    metrics: Metrics,
+    views: Arc<Views>,
+    keys: KeySelector,
+    versions: VersionCache,
+    checkpoints: Checkpoints,
+    /// The serial of the newest root document, the deployment under it, and its encoded update.
+    root: Option<(u64, Deployment, Bytes)>,
+}
+
+impl Views {
+    pub fn get_current(&self) -> Guard<Arc<PublishedView>> {
+        self.current.load()
+    }
+
+    pub fn find_part(&self, hash: &Hash) -> Option<Bytes> {
+        self.parts.read().find_part(hash)
+    }
+}
+
+impl PublishedView {
+    pub fn is_usable(&self) -> bool {
+        self.usable_operators.len() >= QUORUM_SIZE
+    }
+}
+
+impl ViewPublisher {
+    /// Publishes a first view, which has no candidates.
+    pub fn new(node: Node, operators: Arc<Operators>, metrics: Metrics) -> Self {
+        let (views, keys, versions, checkpoints) = Default::default();
+        let mut publisher = Self { node, operators, metrics, views, keys, versions, checkpoints, root: None };
+        publisher.update_view();
+        publisher
+    }
+
+    pub fn get_views(&self) -> Arc<Views> {
+        self.views.clone()
+    }
+
+    /// Never returns.
+    pub async fn publish_views(mut self) {
+        loop {
+            tokio::select! {
+                () = self.operators.changes.notified() => {}
+                () = self.versions.wait_for_download() => {}
+                () = sleep(MAX_UPDATE_INTERVAL) => {}
+            }
+            self.update_view();
+            sleep(MIN_UPDATE_INTERVAL).await;
+        }
+    }
+
+    fn update_view(&mut self) {
+        let (now, root, root_state) = (Instant::now(), self.node.verifier().get_root(), self.node.get_root_state());
+        if self.root.take_if(|(serial, ..)| *serial != root.serial).is_some() {
+            self.keys = KeySelector::default();
+            self.versions.discard_untrusted(self.node.verifier());
+        }
+        let (_, deployment, root_part) = self.root.get_or_insert_with(|| {
+            (root.serial, root_state.get_newest_deployment(), encode(&root_state.get_update()).into())
+        });
+        let verifier = AnnouncementVerifier::new(&root, UNIX_EPOCH.elapsed().unwrap_or_default());
+        let announced_keys = self.keys.select_keys(&self.operators, &deployment.operators, &verifier);
+        let claims = Claims::collect(&self.operators, |id| announced_keys[id.index()].is_some(), now);
+        let versions = self.versions.select_candidates(&claims, self.node.verifier());
+
+        let mut parts = self.views.parts.write();
+        let key_list: KeyList = announced_keys.each_ref().map(|announced| Some(announced.as_ref()?.key.clone()));
+        let candidates = versions.iter().enumerate().map(|(index, version)| Candidate {
+            manifest: version.manifest.signed().clone(),
+            operators: claims.list_supporters(version.manifest.version),
+            metadata: self.checkpoints.create_references(version, (index > 0).then(|| &*versions[0]), &mut parts, now),
+        });
+        let view = View {
+            candidates: candidates.collect(),
+            root_serial: root.serial,
+            root_part: parts.insert_part(root_part.clone(), now),
+            keys_part: parts.insert_part(encode(&key_list).into(), now),
+            announcements: announced_keys.map(|announced| Some(announced?.announcement)),
+            preferred_operators: claims.list_preferred(),
+        };
+        parts.evict_unused_parts(now);
+
+        let usable_operators = view.candidates.first().map(|first| first.operators & claims.list_responsive());
+        let (usable_operators, current) = (usable_operators.unwrap_or_default(), self.views.get_current());
+        self.metrics.usable_operators.set(claims.list_responsive().len() as i64);
+        self.metrics.version.set(versions.first().map_or(0, |version| version.manifest.version as i64));
+        let reply = Bytes::from(encode(&ViewReply { view: view.clone(), parts: Vec::new() }));
+        if reply != current.reply || usable_operators != current.usable_operators {
+            let complete_replies = PerMatrix::from_fn(|matrix| {
+                let references = view.candidates.iter().filter_map(|candidate| candidate.metadata[matrix].base);
+                let mut hashes =
+                    Vec::from_iter(references.flat_map(|base| base.iterate_hashes()).chain([view.keys_part]));
+                hashes.sort_unstable();
+                hashes.dedup();
+                let parts = hashes.iter().filter_map(|hash| parts.find_part(hash)).collect();
+                encode(&ViewReply { view: view.clone(), parts }).into()
+            });
+            self.views.current.store(Arc::new(PublishedView { usable_operators, reply, complete_replies }));
+        }
+    }
+}
