@@ -49,6 +49,8 @@ groups:
         expr: >-
           sum without (outcome) (rate(tpir_scan_queries_total{outcome="overloaded"}[5m]))
           / sum without (outcome) (rate(tpir_scan_queries_total[5m])) > 0.01
+          or sum without (outcome) (rate(tpir_scan_relayed_queries_total{outcome="overloaded"}[5m]))
+          / sum without (outcome) (rate(tpir_scan_relayed_queries_total[5m])) > 0.01
           or avg_over_time(tpir_admitted_ratio{role="scan"}[5m]) < 0.99
         for: 5m
         labels: { severity: critical }
@@ -61,6 +63,29 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The scan server's p99 is above 250 ms.
+
+      - alert: TpirRelayOverloaded
+        expr: >-
+          sum without (outcome) (rate(tpir_relay_queries_total{outcome="overloaded"}[5m]))
+          / sum without (outcome) (rate(tpir_relay_queries_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The relay refuses more than 1% of its queries.
+
+      - alert: TpirRelaySlow
+        expr: histogram_quantile(0.99, rate(tpir_relay_query_duration_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay's p99 is above 250 ms.
+
+      - alert: TpirRelayLacksOperators
+        expr: tpir_relay_usable_operators < 7
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay cannot use every operator.
 
       - alert: TpirScanCheckFailed
         expr: increase(tpir_scan_check_failures_total[1h]) > 0

@@ -84,6 +84,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tpir_scan_relayed_queries_total{instance="faulty",outcome="answered"}', values: "0+90x20" }
+      - { series: 'tpir_scan_relayed_queries_total{instance="faulty",outcome="overloaded"}', values: "0+10x20" }
+      - { series: 'tpir_scan_relayed_queries_total{instance="healthy",outcome="answered"}', values: "0+100x20" }
+    alert_rule_test:
+      - alertname: TpirScanOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The scan server sheds more than 1% of its queries.
+
+  - interval: 1m
+    input_series:
       - { series: 'tpir_admitted_ratio{instance="faulty",role="scan"}', values: "0.9+0x20" }
       - { series: 'tpir_admitted_ratio{instance="healthy",role="scan"}', values: "1+0x18 0.5 1" }
     alert_rule_test:
@@ -109,6 +122,39 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: The scan server's p99 is above 250 ms.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_relay_queries_total{instance="faulty",outcome="answered"}', values: "0+90x20" }
+      - { series: 'tpir_relay_queries_total{instance="faulty",outcome="overloaded"}', values: "0+10x20" }
+      - { series: 'tpir_relay_queries_total{instance="healthy",outcome="answered"}', values: "0+1000x20" }
+      - { series: 'tpir_relay_queries_total{instance="healthy",outcome="overloaded"}', values: "0+1x20" }
+      - { series: 'tpir_relay_query_duration_seconds_bucket{instance="faulty",le="0.25"}', values: "0+90x20" }
+      - { series: 'tpir_relay_query_duration_seconds_bucket{instance="faulty",le="0.5"}', values: "0+100x20" }
+      - { series: 'tpir_relay_query_duration_seconds_bucket{instance="faulty",le="+Inf"}', values: "0+100x20" }
+      - { series: 'tpir_relay_query_duration_seconds_bucket{instance="healthy",le="0.25"}', values: "0+100x20" }
+      - { series: 'tpir_relay_query_duration_seconds_bucket{instance="healthy",le="+Inf"}', values: "0+100x20" }
+      - { series: 'tpir_relay_usable_operators{instance="faulty"}', values: "6+0x20" }
+      - { series: 'tpir_relay_usable_operators{instance="healthy"}', values: "7+0x18 6 6" }
+    alert_rule_test:
+      - alertname: TpirRelayOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The relay refuses more than 1% of its queries.
+      - alertname: TpirRelaySlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The relay's p99 is above 250 ms.
+      - alertname: TpirRelayLacksOperators
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The relay cannot use every operator.
 
   - interval: 1m
     input_series:

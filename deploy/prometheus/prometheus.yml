@@ -13,5 +13,5 @@ scrape_configs:
       # The owner lists every publisher replica instead, with this label:
       # - targets: ["10.0.0.1:9700", "10.0.0.2:9700", "10.0.0.3:9700", "10.0.0.4:9700", "10.0.0.5:9700"]
       #   labels: { service: publisher }
-      # And its `tpir probe`:
-      # - targets: ["127.0.0.1:9710"]
+      # And its relays and its `tpir probe`:
+      # - targets: ["10.0.1.11:9703", "10.0.1.12:9703", "127.0.0.1:9710"]

@@ -132,7 +132,8 @@ fn edits_of_a_text_table_are_its_own_text() {
 /// Gives the scan servers `max_connections`, and starts the cluster.
 fn start_browser_cluster(max_connections: i64) -> Fixture {
     let fixture = Fixture::new();
-    fixture.run_command(&fixture.format_up_command("--synthetic 500x200 --replicas 3 --browser-tls --no-start"));
+    let options = "--synthetic 500x200 --replicas 3 --relays 0 --browser-tls --no-start";
+    fixture.run_command(&fixture.format_up_command(options));
     for process in fixture.list_processes().iter().filter(|process| process.name.starts_with("scan")) {
         let mut config: toml::Table = tpir_files::load_toml(&process.get_config_file()).unwrap();
         if let Some(limits) = config["node"].get_mut("limits") {
@@ -167,7 +168,7 @@ fn browsers_use_only_the_listed_urls_and_stay_until_they_are_evicted() {
 
 #[test]
 fn a_control_moves_the_bytes_of_browsers_without_a_scan() {
-    let fixture = Fixture::with_synthetic_cluster("--browser-tls");
+    let fixture = Fixture::with_synthetic_cluster("--browser-tls --relays 0");
     let bench = format!("{BENCH} --browser --rate 20 --duration 2 --max-keys 10");
     let real = fixture.run_json_command(&bench);
     assert_eq!((&real["checked"], &real["wrong"]), (&real["lookups"], &0.into()));
@@ -221,6 +222,8 @@ fn generator_without_file_descriptors_says_so_and_restores_the_table() {
 fn browser_mode_refuses_urls_that_are_cheaper_than_public_ones() {
     let fixture = Fixture::with_synthetic_cluster("");
     let bench = format!("{BENCH} --browser --rate 10 --duration 1");
+    fixture.assert_usage_error(&bench, "--browser-tls");
+    let bench = format!("{bench} --direct");
     fixture.assert_usage_error(&bench, "--browser-tls");
     let mut config = fixture.load_client_config();
     for operator in &mut config.operators {

@@ -15,15 +15,15 @@ fn fetch_processes(fixture: &Fixture) -> Vec<Value> {
 fn up_starts_only_stopped_processes_and_down_stops_paused_ones() {
     let fixture = Fixture::with_synthetic_cluster("--shards 2 --replicas 2");
     let initial_processes = fetch_processes(&fixture);
-    for (role, expected_count) in [("publisher", 3), ("mirror", 7), ("scan", 28)] {
+    for (role, expected_count) in [("publisher", 3), ("mirror", 7), ("scan", 28), ("relay", 2)] {
         assert_eq!(initial_processes.iter().filter(|process| process["role"] == role).count(), expected_count);
     }
     for process in &initial_processes {
         assert!(process["address"].as_str().unwrap().starts_with("127.0.0.1:"));
-        assert_eq!(process["operator"].is_null(), process["role"] == "publisher");
+        assert_eq!(process["operator"].is_null(), process["role"] == "publisher" || process["role"] == "relay");
         assert_eq!(
             process["data_dir"].as_str().is_some_and(|path| Path::new(path).is_dir()),
-            process["role"] != "scan"
+            process["role"] == "publisher" || process["role"] == "mirror"
         );
     }
 

@@ -49,6 +49,7 @@ pub struct Probe {
 impl Probe {
     /// An endpoint is slow if one request takes longer than `max_latency`, with the handshake if it needs one.
     pub fn new(config: ClientConfig, max_latency: Duration) -> Result<Self, ClientError> {
+        let config = config.without_relays();
         let factory = ClientFactory::new(&config)?;
         let (verifier, wrap) = (config.create_verifier(), Box::new(|transport| transport));
         let probe =
