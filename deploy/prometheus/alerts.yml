@@ -87,6 +87,12 @@ groups:
         annotations:
           summary: The relay cannot use every operator.
 
+      - alert: TpirRelaySuspectsOperator
+        expr: max_over_time(tpir_relay_operator_suspected[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The operator failed the relay's audit of a wrong row.
+
       - alert: TpirScanCheckFailed
         expr: increase(tpir_scan_check_failures_total[1h]) > 0
         labels: { severity: warning }

@@ -136,7 +136,15 @@ tests:
       - { series: 'tpir_relay_query_duration_seconds_bucket{instance="healthy",le="+Inf"}', values: "0+100x20" }
       - { series: 'tpir_relay_usable_operators{instance="faulty"}', values: "6+0x20" }
       - { series: 'tpir_relay_usable_operators{instance="healthy"}', values: "7+0x18 6 6" }
+      - { series: 'tpir_relay_operator_suspected{operator="faulty"}', values: "0+0x10 1 0+0x9" }
+      - { series: 'tpir_relay_operator_suspected{operator="healthy"}', values: "0+0x20" }
     alert_rule_test:
+      - alertname: TpirRelaySuspectsOperator
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { operator: faulty, severity: warning }
+            exp_annotations:
+              summary: The operator failed the relay's audit of a wrong row.
       - alertname: TpirRelayOverloaded
         eval_time: 20m
         exp_alerts:

@@ -26,7 +26,8 @@ fn measure_query_ratio(fixture: &Fixture, options: &str) -> f64 {
 /// Without the reports, every operator answers a full query for nearly every lookup.
 #[test]
 fn readers_avoid_liars_that_other_readers_have_reported() {
-    let ratio = measure_query_ratio(&Fixture::with_synthetic_cluster(""), "--direct --duration 10 --corrupt-operators 1,2");
+    let ratio =
+        measure_query_ratio(&Fixture::with_synthetic_cluster(""), "--direct --duration 10 --corrupt-operators 1,2");
     assert!(ratio < 0.5, "{ratio}");
 }
 

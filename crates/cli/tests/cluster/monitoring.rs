@@ -108,7 +108,12 @@ fn prometheus_scrapes_every_metric_in_the_alert_rules_and_the_manual() {
     let operators = fixture.load_client_config().operators;
     fixture.write_file("ca.pem", String::from_iter(operators.iter().map(|operator| &*operator.ca_certificate_pem)));
     fixture.kill_operators(&[7]);
-    fixture.get_value("new", fixture.put_value("new", b""));
+    fixture.write_relayed_config();
+    fixture.wait_for_relays(6);
+    let version = fixture.put_value("new", b"");
+    for options in ["--config relayed.toml", "--config client.toml --direct"] {
+        fixture.run_command(&format!("get new {options} --min-version {version}"));
+    }
 
     let probe_address = fixture.ports.get_address(101);
     let mut command = fixture

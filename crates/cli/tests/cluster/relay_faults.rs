@@ -68,11 +68,24 @@ fn a_stalled_reply_is_resent_instead_of_awaited() {
 }
 
 #[test]
-fn two_operators_may_lie_pause_or_die() {
-    let fixture = start_relayed_cluster("--synthetic 500x200");
+fn relays_find_two_liars_by_their_own_lookups_and_readers_then_avoid_them() {
+    let fixture = start_relayed_cluster("--synthetic 500x200 --relays 1");
+    let is_suspected =
+        |id| sum_over_role(&fixture, Role::Relay, "tpir_relay_operator_suspected", &format!("operator=\"{id}\"")) > 0.0;
+    run_relayed_bench(&fixture, "");
+    assert!(!(1..=7).any(is_suspected));
     let report = run_relayed_bench(&fixture, "--corrupt-operators 2,5");
-    assert!(report["attempts_per_lookup"].as_f64() > Some(1.5), "{report}");
+    assert!(report["attempts_per_lookup"].as_f64() > Some(1.0), "{report}");
+    wait_until("the relay has audited a wrong row", || is_suspected(2) && is_suspected(5));
+    assert!(![1, 3, 4, 6, 7].into_iter().any(is_suspected));
+    // Without the advice, 20 of 21 quorums would include a liar.
+    let report = run_relayed_bench(&fixture, "--corrupt-operators 2,5");
+    assert!(report["attempts_per_lookup"].as_f64() < Some(1.4), "{report}");
+}
 
+#[test]
+fn two_operators_may_pause_or_die() {
+    let fixture = start_relayed_cluster("--synthetic 500x200");
     let scan_servers = ["scan-1-r0-s0", "scan-7-r0-s0"].map(|name| fixture.find_process(name));
     scan_servers.iter().for_each(|process| process.send_signal(Signal::STOP).unwrap());
     run_relayed_bench(&fixture, "");

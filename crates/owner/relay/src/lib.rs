@@ -3,6 +3,8 @@
 //!
 //! It stores nothing, and sees only ciphertext. `docs/relay.md` describes the design.
 
+mod audit;
+mod avoidance;
 mod config;
 mod forwarding;
 mod latency;
@@ -16,8 +18,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tpir_server_runtime::{Node, PeerIdentity};
 
+use crate::audit::Sampler;
 pub use crate::config::{Config, RelaySettings};
 use crate::metrics::Metrics;
 use crate::operators::Operators;
@@ -54,6 +58,7 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
         operators,
         views: views.clone(),
         metrics,
+        sampler: Sampler::new(Instant::now()),
         load_controller: node.load_controller().clone(),
         query_memory: Semaphore::new((settings.max_query_memory_mib.get() as usize) << 20),
         accepts_injected_faults: settings.accepts_injected_faults,

@@ -4,6 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
+use tpir_pir::{OperatorId, OperatorSet};
 use tpir_server_runtime::Node;
 
 const DURATION_BUCKETS_SECONDS: [f64; 10] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.5, 1.0, 2.5];
@@ -11,6 +12,8 @@ const DURATION_BUCKETS_SECONDS: [f64; 10] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2,
 #[derive(Clone)]
 pub(crate) struct Metrics {
     queries: Family<[(&'static str, &'static str); 1], Counter>,
+    samples: Family<[(&'static str, &'static str); 1], Counter>,
+    suspects: Family<[(&'static str, u8); 1], Gauge>,
     pub query_duration: Histogram,
     pub resends: Counter,
     pub usable_operators: Gauge,
@@ -23,6 +26,16 @@ impl Metrics {
             queries: node.register_metric(
                 "relay_queries",
                 "Readers' queries by outcome: answered, overloaded or failed",
+                Family::default(),
+            ),
+            samples: node.register_metric(
+                "relay_samples",
+                "The relay's own lookups by outcome: verified, wrong or unanswered",
+                Family::default(),
+            ),
+            suspects: node.register_metric(
+                "relay_operator_suspected",
+                "1 while readers are advised to avoid the operator, because it failed the audit of a wrong row",
                 Family::default(),
             ),
             query_duration: node.register_metric(
@@ -41,6 +54,16 @@ impl Metrics {
                 Gauge::default(),
             ),
             version: node.register_metric("relay_version", "The version that the relay recommends", Gauge::default()),
+        }
+    }
+
+    pub fn count_sample(&self, outcome: &'static str) {
+        self.samples.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    pub fn record_suspects(&self, suspects: OperatorSet) {
+        for id in OperatorId::all() {
+            self.suspects.get_or_create(&[("operator", id.get())]).set(suspects.contains(id).into());
         }
     }
 

@@ -1,5 +1,6 @@
 //! The links to each operator's scan servers, and the choice of a replica for a query.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +10,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
-use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet};
 use tpir_protocol::deployment::{OperatorDescriptor, split_address};
 use tpir_protocol::lookup::{MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT};
 use tpir_protocol::sealing::{KeyId, QueryContext};
 use tpir_server_runtime::{Node, RootState};
 
+use crate::avoidance::Avoidance;
 use crate::link::Link;
 
 const LINK_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -23,6 +25,8 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// Each first transmission earns this part of a resend, so resends cannot multiply the load of a slow operator.
 const RESEND_FRACTION: f64 = 0.1;
 const MAX_SAVED_RESEND_COUNT: f64 = 100.0;
+/// Readers avoid an operator for this long after an audit has named it. Each repetition doubles it.
+const SUSPICION_DURATIONS: RangeInclusive<Duration> = Duration::from_secs(60)..=Duration::from_secs(960);
 
 pub(crate) struct Operators {
     /// Notified when anything changes that the view depends on.
@@ -35,6 +39,7 @@ pub(crate) struct Operator {
     pub links: ArcSwap<Vec<Arc<Link>>>,
     queue_permits: Arc<Semaphore>,
     resend_budget: Mutex<f64>,
+    suspicion: Mutex<Avoidance>,
 }
 
 /// Why an operator cannot take a query.
@@ -60,6 +65,20 @@ impl Operators {
 
     pub fn get_operator(&self, id: OperatorId) -> &Operator {
         &self.operators[id.index()]
+    }
+
+    /// Makes readers prefer other operators than `suspects`, which an audit has named.
+    pub fn record_suspects(&self, suspects: OperatorSet) {
+        for id in suspects.iter() {
+            if self.get_operator(id).suspicion.lock().start_period(SUSPICION_DURATIONS, Instant::now()) {
+                tracing::warn!(operator = %id, "avoiding an operator that failed the audit of a wrong row");
+                self.changes.notify_one();
+            }
+        }
+    }
+
+    pub fn list_suspects(&self, now: Instant) -> OperatorSet {
+        OperatorSet::ALL.filter(|id| self.get_operator(id).suspicion.lock().is_active(now))
     }
 
     /// Keeps a link to each endpoint in the newest root document, and to each that an operator advertises. Never returns.
@@ -111,6 +130,7 @@ impl Operator {
             links: ArcSwap::default(),
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             resend_budget: Mutex::new(MAX_SAVED_RESEND_COUNT),
+            suspicion: Mutex::default(),
         }
     }
 

@@ -21,6 +21,7 @@ use tpir_protocol::relay::{
 use tpir_server_runtime::{GateFraction, LoadController, Rejection, decode_request, read_request};
 use tpir_table::{Hash, MatrixId};
 
+use crate::audit::{Sampler, sample_query};
 use crate::forwarding::{CombinedAnswer, ForwardingFailure, forward_query};
 use crate::metrics::Metrics;
 use crate::operators::Operators;
@@ -36,6 +37,7 @@ pub(crate) struct Relay {
     pub operators: Arc<Operators>,
     pub views: Arc<Views>,
     pub metrics: Metrics,
+    pub sampler: Sampler,
     /// Sheds new connections when the relay's own threads or link are the bottleneck.
     pub load_controller: Arc<Mutex<LoadController>>,
     /// One permit for each byte of `max_query_memory_mib`.
@@ -92,6 +94,7 @@ async fn handle_query(
             relay.metrics.count_query("answered");
             relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
             relay.load_controller.lock().record_answer(Instant::now());
+            sample_query(&relay, &query, &faults);
             RelayedOutcome::Answer { nonces: nonces.clone(), sum }
         }
         Some(Err(failure)) if !is_overloaded(&relay, failure, query.context.share_count) => {

@@ -3,6 +3,7 @@
 mod connection;
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,13 +17,13 @@ use tpir_protocol::relay_link::{LinkRefusal, LinkRequest, ReplicaStatus, Request
 use tpir_protocol::sealing::{AnnouncedKey, PadNonce, QueryContext, SealedQuery};
 use tpir_table::{MatrixId, PerMatrix};
 
+use crate::avoidance::Avoidance;
 use crate::latency::LatencyEstimate;
 
 /// A replica is silent after this many heartbeat intervals without a frame, which is 100 ms.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 4;
 /// A replica that has left a query unanswered is avoided for this long. Each repetition doubles it.
-const MIN_AVOIDANCE: Duration = Duration::from_secs(1);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
+const AVOIDANCE_DURATIONS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(32);
 
 /// What a link tells the sender of a query, with the sender's tag.
 pub(crate) type QueryEventSender = mpsc::UnboundedSender<(usize, QueryEvent)>;
@@ -56,8 +57,7 @@ pub(crate) struct LinkState {
     credit: u32,
     pending_share_count: u32,
     missed_heartbeat_count: u32,
-    /// Until when the replica is avoided, and for how long that was.
-    avoidance: Option<(Instant, Duration)>,
+    avoidance: Avoidance,
     requests: mpsc::Sender<Bytes>,
     last_request_id: RequestId,
     pending_queries: HashMap<RequestId, PendingQuery>,
@@ -131,11 +131,9 @@ impl Link {
 
     /// Makes the relay and its readers prefer other replicas for a while, because this one has left a query unanswered.
     pub fn avoid_replica(&self, now: Instant) {
-        let Some(mut state) = self.lock_state().filter(|state| !state.is_avoided(now)) else { return };
-        let recent = state.avoidance.filter(|&(until, duration)| now < until + duration);
-        let duration = recent.map_or(MIN_AVOIDANCE, |(_, duration)| MAX_AVOIDANCE.min(2 * duration));
-        state.avoidance = Some((now + duration, duration));
-        self.changes.notify_one();
+        if self.lock_state().is_some_and(|mut state| state.avoidance.start_period(AVOIDANCE_DURATIONS, now)) {
+            self.changes.notify_one();
+        }
     }
 
     fn queue_request<'a>(
@@ -160,7 +158,7 @@ impl LinkState {
             credit: 0,
             pending_share_count: 0,
             missed_heartbeat_count: 0,
-            avoidance: None,
+            avoidance: Avoidance::default(),
             requests,
             last_request_id: 0,
             pending_queries: HashMap::new(),
@@ -173,7 +171,7 @@ impl LinkState {
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {
-        self.avoidance.is_some_and(|(until, _)| now < until)
+        self.avoidance.is_active(now)
     }
 
     pub fn has_credit(&self, share_count: u8) -> bool {

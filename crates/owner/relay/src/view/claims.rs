@@ -19,7 +19,7 @@ pub(super) struct Claim {
     pub newest: SignedManifest,
     versions: RangeInclusive<u64>,
     is_silent: bool,
-    /// The replica is draining or avoided.
+    /// The replica is draining or avoided, or its operator has failed an audit.
     is_undesirable: bool,
     is_feed_stalled: bool,
     suspects: OperatorSet,
@@ -28,7 +28,8 @@ pub(super) struct Claim {
 impl Claims {
     /// An operator has no claim unless `has_key`, since no reader could seal a query to it.
     pub fn collect(operators: &Operators, has_key: impl Fn(OperatorId) -> bool, now: Instant) -> Self {
-        let read_claim = |link: &Arc<Link>| {
+        let suspects = operators.list_suspects(now);
+        let read_claim = |id, link: &Arc<Link>| {
             let state = link.lock_state()?;
             let ServedRange { oldest_version, newest, is_feed_stalled } = state.status.range.clone()?;
             Some(Claim {
@@ -36,7 +37,7 @@ impl Claims {
                 versions: oldest_version..=state.get_newest_version()?,
                 newest: newest?,
                 is_silent: state.is_silent(),
-                is_undesirable: state.status.is_draining || state.is_avoided(now),
+                is_undesirable: state.status.is_draining || state.is_avoided(now) || suspects.contains(id),
                 is_feed_stalled,
                 suspects: state.status.suspects,
             })
@@ -46,8 +47,8 @@ impl Claims {
         };
         let mut claims = [const { None }; OPERATOR_COUNT];
         for id in OperatorSet::ALL.filter(has_key).iter() {
-            claims[id.index()] =
-                operators.get_operator(id).links.load().iter().filter_map(read_claim).min_by_key(rank_claim);
+            let links = operators.get_operator(id).links.load();
+            claims[id.index()] = links.iter().filter_map(|link| read_claim(id, link)).min_by_key(rank_claim);
         }
         Self(claims)
     }

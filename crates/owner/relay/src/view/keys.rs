@@ -1,5 +1,7 @@
 //! Chooses the sealing key that the view offers for each operator.
 
+use std::sync::Arc;
+
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::sealing::AnnouncedKey;
@@ -11,7 +13,7 @@ use crate::operators::Operators;
 #[derive(Default)]
 pub(super) struct KeySelector {
     /// The announcements that the links had at the previous call.
-    results: Vec<(OperatorId, AnnouncedKey, Result<VerifiedKey, AnnouncementError>)>,
+    results: Vec<(OperatorId, AnnouncedKey, Result<Arc<VerifiedKey>, AnnouncementError>)>,
 }
 
 impl KeySelector {
@@ -21,7 +23,7 @@ impl KeySelector {
         operators: &Operators,
         descriptors: &[OperatorDescriptor],
         verifier: &AnnouncementVerifier,
-    ) -> [Option<AnnouncedKey>; OPERATOR_COUNT] {
+    ) -> [Option<(AnnouncedKey, Arc<VerifiedKey>)>; OPERATOR_COUNT] {
         let mut previous_results = std::mem::take(&mut self.results);
         std::array::from_fn(|index| {
             let descriptor = &descriptors[index];
@@ -32,19 +34,20 @@ impl KeySelector {
                 if let Some(position) = previous_results.iter().position(is_same) {
                     self.results.push(previous_results.swap_remove(position));
                 } else if !self.results.iter().any(is_same) {
-                    let result = verify_key(descriptor, &announced, verifier);
+                    let result = verify_key(descriptor, &announced, verifier).map(Arc::new);
                     self.results.push((descriptor.id, announced, result));
                 }
             }
             let offers =
                 self.results.iter().filter(|(id, ..)| *id == descriptor.id).filter_map(|(_, announced, result)| {
-                    let key_id = result.as_ref().ok().filter(|key| verifier.is_key_current(key))?.get_id();
+                    let key = result.as_ref().ok().filter(|key| verifier.is_key_current(key))?;
+                    let key_id = key.get_id();
                     let states = links.iter().filter_map(|link| link.lock_state());
                     let holder_count =
                         states.filter(|state| !state.is_silent() && state.status.key_ids.contains(&key_id)).count();
-                    Some(((holder_count, announced.announcement.expires_at_unix_seconds, key_id), announced))
+                    Some(((holder_count, announced.announcement.expires_at_unix_seconds, key_id), announced, key))
                 });
-            offers.max_by_key(|&(rank, _)| rank).map(|(_, announced)| announced.clone())
+            offers.max_by_key(|&(rank, ..)| rank).map(|(_, announced, key)| (announced.clone(), key.clone()))
         })
     }
 }

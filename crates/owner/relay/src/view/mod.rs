@@ -6,6 +6,7 @@ mod parts;
 mod references;
 mod versions;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -13,13 +14,13 @@ use arc_swap::{ArcSwap, Guard};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
-use tpir_pir::{OperatorSet, QUORUM_SIZE};
+use tpir_pir::{OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::encode;
 use tpir_protocol::relay::{Candidate, KeyList, View, ViewReply};
-use tpir_sealing::AnnouncementVerifier;
+use tpir_sealing::{AnnouncementVerifier, VerifiedKey};
 use tpir_server_runtime::Node;
-use tpir_table::{Hash, PerMatrix};
+use tpir_table::{Hash, PerMatrix, VerifiedManifest};
 
 use self::claims::Claims;
 use self::keys::KeySelector;
@@ -33,6 +34,8 @@ use crate::operators::Operators;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(5);
 /// Announcements and avoidances also end without a message.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// At the default five versions a second, this covers the 30 s for which operators serve one.
+const RECENT_MANIFEST_CAPACITY: usize = 160;
 
 /// What the handlers serve.
 #[derive(Default)]
@@ -49,6 +52,10 @@ pub(crate) struct PublishedView {
     pub reply: Bytes,
     /// The same with the parts of each matrix.
     pub complete_replies: PerMatrix<Bytes>,
+    /// The offered keys, in order of operator id.
+    pub keys: [Option<Arc<VerifiedKey>>; OPERATOR_COUNT],
+    /// The candidates of this view and of earlier ones, the latest first.
+    pub recent_manifests: VecDeque<VerifiedManifest>,
 }
 
 pub(crate) struct ViewPublisher {
@@ -115,7 +122,9 @@ impl ViewPublisher {
             (root.serial, root_state.get_newest_deployment(), encode(&root_state.get_update()).into())
         });
         let verifier = AnnouncementVerifier::new(&root, UNIX_EPOCH.elapsed().unwrap_or_default());
-        let announced_keys = self.keys.select_keys(&self.operators, &deployment.operators, &verifier);
+        let selected_keys = self.keys.select_keys(&self.operators, &deployment.operators, &verifier);
+        let keys = selected_keys.each_ref().map(|selected| Some(selected.as_ref()?.1.clone()));
+        let announced_keys = selected_keys.map(|selected| Some(selected?.0));
         let claims = Claims::collect(&self.operators, |id| announced_keys[id.index()].is_some(), now);
         let versions = self.versions.select_candidates(&claims, self.node.verifier());
 
@@ -139,6 +148,7 @@ impl ViewPublisher {
         let usable_operators = view.candidates.first().map(|first| first.operators & claims.list_responsive());
         let (usable_operators, current) = (usable_operators.unwrap_or_default(), self.views.get_current());
         self.metrics.usable_operators.set(claims.list_responsive().len() as i64);
+        self.metrics.record_suspects(self.operators.list_suspects(now));
         self.metrics.version.set(versions.first().map_or(0, |version| version.manifest.version as i64));
         let reply = Bytes::from(encode(&ViewReply { view: view.clone(), parts: Vec::new() }));
         if reply != current.reply || usable_operators != current.usable_operators {
@@ -151,7 +161,14 @@ impl ViewPublisher {
                 let parts = hashes.iter().filter_map(|hash| parts.find_part(hash)).collect();
                 encode(&ViewReply { view: view.clone(), parts }).into()
             });
-            self.views.current.store(Arc::new(PublishedView { usable_operators, reply, complete_replies }));
+            let mut recent_manifests = current.recent_manifests.clone();
+            for version in &versions {
+                recent_manifests.retain(|manifest| manifest.hash() != version.manifest.hash());
+                recent_manifests.push_front(version.manifest.clone());
+            }
+            recent_manifests.truncate(RECENT_MANIFEST_CAPACITY);
+            let published = PublishedView { usable_operators, reply, complete_replies, keys, recent_manifests };
+            self.views.current.store(Arc::new(published));
         }
     }
 }

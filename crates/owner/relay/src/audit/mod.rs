@@ -1,0 +1,120 @@
+//! Finds lying operators through the relay's own lookups, since it cannot check a reader's.
+//!
+//! A sample imitates a reader's query: it has the same version, matrix, quorum and number of shares, and it is sealed in
+//! the same way. If its rows do not verify, the relay asks every operator for the answers to its masks. Operators can
+//! recognise those requests, but the sampled answers have been given by then. The result is only advice to readers.
+
+mod sampling;
+mod verdict;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+use tpir_pir::audit::convert_mask_to_share;
+use tpir_pir::{OperatorId, OperatorSet, QUORUM_SIZE, Quorum, Share, combine_mask_answers, generate_masks};
+use tpir_protocol::injected_faults::InjectedFaults;
+use tpir_protocol::relay::RelayedQuery;
+use tpir_protocol::sealing::{QueryContext, SealedQuery};
+use tpir_table::{VerifiedManifest, verify_row};
+
+pub(crate) use self::sampling::Sampler;
+use self::sampling::draw_sample_interval;
+use self::verdict::{AuditedMask, find_suspects};
+use crate::forwarding::forward_query;
+use crate::routes::Relay;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One lookup or search of the relay's own.
+struct Sample {
+    relay: Arc<Relay>,
+    context: QueryContext,
+    manifest: VerifiedManifest,
+    quorum: Quorum,
+    faults: InjectedFaults,
+}
+
+/// Takes a reader's query that was answered, and may start a sample like it in the background.
+pub(crate) fn sample_query(relay: &Arc<Relay>, query: &RelayedQuery, faults: &InjectedFaults) {
+    let Some(permit) = relay.sampler.draw_sample(query.context.is_full, Instant::now()) else { return };
+    let (context, view) = (query.context, relay.views.get_current());
+    let manifest = view.recent_manifests.iter().find(|manifest| manifest.hash() == context.manifest_hash).cloned();
+    let quorum = Quorum::new(query.members.iter().map(|&(operator, _)| operator).collect());
+    let Some((manifest, quorum)) = manifest.zip(quorum) else { return };
+    let sample = Sample { relay: relay.clone(), context, manifest, quorum, faults: faults.clone() };
+    tokio::spawn(async move {
+        // Without the delay, a liar could answer honestly right after each reply.
+        sleep(draw_sample_interval()).await;
+        let outcome = sample.check_answers().await.unwrap_or("unanswered");
+        sample.relay.metrics.count_sample(outcome);
+        drop(permit);
+    });
+}
+
+impl Sample {
+    /// Returns the label of the outcome, or `None` if a member did not answer.
+    async fn check_answers(&self) -> Option<&'static str> {
+        let QueryContext { matrix, share_count, .. } = self.context;
+        let geometry = self.manifest.matrices[matrix].geometry;
+        let queries = Vec::from_iter((0..share_count).map(|_| {
+            let row_index = rand::random_range(0..geometry.row_count() as u32);
+            (row_index, generate_masks(self.quorum, geometry.group_count, row_index, &mut rand::rng()))
+        }));
+        let requests = self.quorum.members().into_iter().enumerate().map(|(index, member)| {
+            let masks = Vec::from_iter(queries.iter().map(|(_, masks)| masks[index].as_bytes())).concat();
+            self.fetch_answers(member, self.context, masks, geometry.answer_bytes())
+        });
+        let replies: Vec<Vec<Vec<u8>>> = join_all(requests).await.into_iter().collect::<Option<_>>()?;
+        for (share_index, (row_index, masks)) in queries.iter().enumerate() {
+            let answers = std::array::from_fn(|index| replies[index][share_index].as_slice());
+            if verify_row(&self.manifest, matrix, *row_index, combine_mask_answers(answers)).is_none() {
+                self.relay.operators.record_suspects(self.audit_masks(masks, answers).await);
+                return Some("wrong");
+            }
+        }
+        Some("verified")
+    }
+
+    async fn audit_masks(&self, masks: &[Share; QUORUM_SIZE], answers: [&[u8]; QUORUM_SIZE]) -> OperatorSet {
+        let context = QueryContext { is_full: true, share_count: 1, ..self.context };
+        let answer_bytes = self.manifest.matrices[context.matrix].geometry.full_answer_bytes();
+        let audit_mask = async |index: usize| {
+            let share = convert_mask_to_share(masks[index].as_bytes());
+            let requests = OperatorId::all().map(|operator| {
+                let reply = self.fetch_answers(operator, context, share.clone(), answer_bytes);
+                async move { Some((operator, reply.await?.pop()?)) }
+            });
+            let share_answers = join_all(requests).await.into_iter().flatten().collect();
+            AuditedMask { member: self.quorum.members()[index], answer: answers[index].into(), share_answers }
+        };
+        let audited_masks = join_all((0..QUORUM_SIZE).map(audit_mask)).await;
+        spawn_blocking(move || find_suspects(&audited_masks)).await.unwrap_or_default()
+    }
+
+    /// Seals the concatenated `shares` to `operator`, and returns its answers, of `answer_bytes` each, without their pads.
+    async fn fetch_answers(
+        &self,
+        operator: OperatorId,
+        context: QueryContext,
+        shares: Vec<u8>,
+        answer_bytes: usize,
+    ) -> Option<Vec<Vec<u8>>> {
+        let key = self.relay.views.get_current().keys[operator.index()].clone()?;
+        let (ciphertext, pad_secret) = key.seal_shares(&context, &shares, &mut rand::rng()).ok()?;
+        let query = RelayedQuery {
+            context,
+            answer_bytes: (answer_bytes * usize::from(context.share_count)).try_into().ok()?,
+            needs_view: false,
+            members: vec![(operator, SealedQuery { key_id: key.get_id(), ciphertext: &ciphertext })],
+        };
+        let reply = timeout(ANSWER_TIMEOUT, forward_query(&self.relay, &query, &self.faults)).await.ok()?.ok()?;
+        let mut answers = Vec::from_iter(reply.sum.chunks(answer_bytes).map(Vec::from));
+        for (share_index, answer) in (0..).zip(&mut answers) {
+            pad_secret.remove_pad(&reply.nonces[0], share_index, answer);
+        }
+        Some(answers)
+    }
+}
