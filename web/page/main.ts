@@ -6,6 +6,7 @@ import { describeError } from "./errors.js";
 import { closeGuides, showGuide, showPendingGuide } from "./guide-history.js";
 import { drawGuide } from "./guide-view.js";
 import { formatMessage } from "./localization.js";
+import { measureClockOffsetMs } from "./origin-clock.js";
 import { describeResults, showHits } from "./results-view.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
 
@@ -13,7 +14,10 @@ import { showMessage, startProgress, updateProgress } from "./status.js";
 const DECODING_ALLOWANCE_MS = 100;
 
 const config = readMetaJson<ClientConfig>("config");
-const pendingClient = createClient(config, { wasmUrl: getElement<HTMLLinkElement>("module").href });
+const pendingClient = createClient(config, {
+  wasmUrl: getElement<HTMLLinkElement>("module").href,
+  clockOffsetMs: config.relay_urls?.length ? measureClockOffsetMs() : 0,
+});
 /** Every visit loads it at the same moment, so its request reveals nothing about a guide. */
 const pendingRenderer = import("../src/renderer/index.js");
 

@@ -48,7 +48,12 @@ export class Client {
     configuration: ClientConfig,
     options: ClientOptions,
   ): Promise<Client> {
-    const { timeoutMs, floorStore, onOutdatedConfig = warnOfOutdatedConfig } = options;
+    const {
+      timeoutMs,
+      floorStore,
+      clockOffsetMs: pendingClockOffsetMs,
+      onOutdatedConfig = warnOfOutdatedConfig,
+    } = options;
     if (timeoutMs !== undefined && !(Number.isFinite(timeoutMs) && timeoutMs > 0)) {
       throw new RangeError(`timeoutMs must be a positive number, got ${timeoutMs}`);
     }
@@ -57,6 +62,7 @@ export class Client {
     let config = configuration;
     const register = async (): Promise<Registration> => {
       const workers = await getWorkers();
+      const clockOffsetMs = await pendingClockOffsetMs;
       const clientId = workers.allocateId();
       workers.clients.set(clientId, state);
       try {
@@ -64,7 +70,14 @@ export class Client {
         config = structuredClone(config);
         const previousState = { floor: state.floor, rootRecords: state.rootRecords };
         const exchangesReservations = floorStore?.exchangeReservations !== undefined;
-        const settings = { config, timeoutMs, floorLocation, exchangesReservations, previousState } as const;
+        const settings = {
+          config,
+          timeoutMs,
+          clockOffsetMs,
+          floorLocation,
+          exchangesReservations,
+          previousState,
+        } as const;
         await workers.retainProcess(workers.network.callMethod("addClient", clientId, settings));
         return { workers, clientId };
       } catch (cause) {

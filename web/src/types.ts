@@ -16,6 +16,10 @@ export interface ClientConfig {
   publisher_key: string;
   root_chain?: string;
   floor_file?: string;
+  relay_urls?: string[];
+  relay_ca_certificate_pem?: string;
+  /** With `false`, the client never contacts an operator. */
+  direct_fallback?: boolean;
   operators: OperatorDescriptor[];
 }
 
@@ -48,6 +52,11 @@ export interface FloorStore {
 export interface ClientOptions {
   /** Time after which a lookup is refused. The default is 30,000. */
   timeoutMs?: number;
+  /**
+   * Added to the device's clock, by which the operators' announcements at a relay expire. Pass the difference to a
+   * trusted clock, such as the `Date` header of the page's origin. The default is 0.
+   */
+  clockOffsetMs?: number | Promise<number>;
   /** Replaces the platform's store. With `null`, versions may go backwards after a restart or in another tab. */
   floorStore?: FloorStore | null;
   /**

@@ -37,6 +37,7 @@ function startServices(context: TestContext, decoder = new DecoderService()) {
     createFloorStore: () => null,
     createTransport: () => ({
       usesBrowserUrls: false,
+      fetchFromRelay: () => assert.fail("the cluster has no relay"),
       async postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
         if (parameters[0].path.endsWith("/query")) record.queryTimes.push(performance.now());
         const reply = await transport.postRequest(...parameters);

@@ -1,24 +1,30 @@
 // The browser's transport.
 
-import { createReply, type OperatorReply, type OperatorRequest, type Transport } from "./transport.js";
+import { createReply, type OperatorRequest, type RelayRequest, type Reply, type Transport } from "./transport.js";
 
 export class FetchTransport implements Transport {
   readonly usesBrowserUrls = true;
 
-  async postRequest(request: OperatorRequest, signal: AbortSignal): Promise<OperatorReply> {
-    // A POST of bytes without a Content-Type or any other custom header needs no CORS preflight.
-    const response = await fetch(request.endpoint + request.path, {
-      method: "POST",
-      body: request.body,
-      credentials: "omit",
-      referrerPolicy: "no-referrer",
-      // A redirect could deliver a second share to another operator.
-      redirect: "error",
-      cache: "no-store",
-      signal,
-    });
-    return createReply(response.status, (name) => response.headers.get(name) ?? undefined, readChunks(response.body));
+  postRequest({ endpoint, path, body }: OperatorRequest, signal: AbortSignal): Promise<Reply> {
+    return fetchReply(endpoint + path, body, signal);
   }
+
+  fetchFromRelay({ relayUrl, path, body }: RelayRequest, signal: AbortSignal): Promise<Reply> {
+    return fetchReply(relayUrl + path, body, signal);
+  }
+}
+
+async function fetchReply(url: string, body: RelayRequest["body"], signal: AbortSignal): Promise<Reply> {
+  // A request without a Content-Type or any other custom header needs no CORS preflight.
+  const response = await fetch(url, {
+    ...(body && { method: "POST", body, cache: "no-store" }),
+    credentials: "omit",
+    referrerPolicy: "no-referrer",
+    // A redirect could deliver a second share to another operator.
+    redirect: "error",
+    signal,
+  });
+  return createReply(response.status, (name) => response.headers.get(name) ?? undefined, readChunks(response.body));
 }
 
 /** Safari's streams are not iterable. */

@@ -2,22 +2,14 @@
 
 import { X509Certificate } from "node:crypto";
 import { type ClientHttp2Session, connect, type IncomingHttpHeaders, type IncomingHttpStatusHeader } from "node:http2";
+import type { Socket } from "node:net";
 import { Duplex } from "node:stream";
-import { checkServerIdentity, connect as connectTls, type TLSSocket } from "node:tls";
-import { connectSocket, parseEndpoint } from "./dial.js";
+import { type ConnectionOptions, checkServerIdentity, connect as connectTls } from "node:tls";
+import { connectSocket } from "./dial.js";
 import { FrameFilter } from "./frame-filter.js";
 import { SilenceMonitor } from "./silence-monitor.js";
-import {
-  createReply,
-  type OperatorReply,
-  type OperatorRequest,
-  RateLimitError,
-  RejectionError,
-  type Trust,
-} from "./transport.js";
+import { createReply, RateLimitError, RejectionError, type RelayRequest, type Reply, type Trust } from "./transport.js";
 
-/** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-transport` crate. */
-const SERVER_NAME = "tpir.invalid";
 /** Larger than an answer, so that flow control adds no round trip. */
 const WINDOW_BYTES = 4 << 20;
 const IDLE_TIMEOUT_MS = 60_000;
@@ -26,12 +18,23 @@ const CONTROL_ALLOWANCE_BYTES = 64 << 10;
 /** The acknowledgment of a ping, as `FrameFilter` charges it. */
 const PING_ALLOWANCE_BYTES = 81;
 
+export interface Server {
+  /** An operator's id, or a relay's origin. */
+  party: number | string;
+  host: string;
+  port: number;
+  /** The value of the `:authority` header. */
+  authority: string;
+  /** How to authenticate the server. Absent for a relay on this host. */
+  tls: ConnectionOptions | undefined;
+}
+
 export class Http2Connection {
   /** The server's, once the handshake has shown it. */
   publicKey: Uint8Array | undefined;
   /** Aborted once the connection has been destroyed. */
   readonly #lifetime = new AbortController();
-  #socket: TLSSocket | undefined;
+  #socket: Socket | undefined;
   readonly #filter = new FrameFilter();
   /** No request is queued before the server has authenticated, so a cancelled one is never sent. */
   readonly #pendingSession: Promise<ClientHttp2Session>;
@@ -42,11 +45,9 @@ export class Http2Connection {
   #isRetired = false;
 
   constructor(
-    readonly operator: number,
-    readonly endpoint: string,
-    readonly ca: string,
+    readonly server: Server,
     trust: Trust,
-    /** Opens a further connection to `endpoint`, which later requests may use. */
+    /** Opens a further connection to `server`, which later requests may use. */
     openProbe: () => Http2Connection,
   ) {
     this.#openProbe = openProbe;
@@ -64,7 +65,7 @@ export class Http2Connection {
     return this.isOpen() && !this.#isRetired;
   }
 
-  async postRequest(request: OperatorRequest, signal: AbortSignal): Promise<OperatorReply> {
+  async sendRequest(request: Omit<RelayRequest, "relayUrl">, signal: AbortSignal): Promise<Reply> {
     this.#requestCount++;
     // After a timeout the connection may be half open, so later requests use a new one. After a rate limit, that would
     // only add a handshake to the server's load.
@@ -83,12 +84,14 @@ export class Http2Connection {
     let stream: ReturnType<ClientHttp2Session["request"]>;
     try {
       signal.throwIfAborted();
-      stream = session.request({ ":method": "POST", ":path": request.path }, { signal });
+      const method = request.body ? "POST" : "GET";
+      const target = { ":authority": this.server.authority, ":path": request.path };
+      stream = session.request({ ":method": method, ...target }, { signal });
     } catch (error) {
       this.#endRequest();
       throw error;
     }
-    const endTracking = this.#monitor?.trackRequest(request.body.length);
+    const endTracking = this.#monitor?.trackRequest(request.body?.length ?? 0);
     let hasReply = false;
     stream.once("close", () => {
       endTracking?.(hasReply);
@@ -100,7 +103,7 @@ export class Http2Connection {
       stream.on("close", () => reject(new Error("the stream closed without a response")));
       // The stream reports nothing while its reset waits for a server that does not read.
       signal.addEventListener("abort", () => reject(signal.reason));
-      stream.end(request.body);
+      if (request.body) stream.end(request.body);
     });
     hasReply = headers[":status"] === 200;
     return createReply(headers[":status"], (name) => headers[name]?.toString(), stream);
@@ -113,22 +116,10 @@ export class Http2Connection {
   }
 
   async #connect(trust: Trust): Promise<ClientHttp2Session> {
-    const { host, port } = parseEndpoint(this.endpoint);
+    const { host, port, tls } = this.server;
     const tcpSocket = await connectSocket(host, port, this.#lifetime.signal);
     const connectedAtMs = performance.now();
-    const socket = connectTls({
-      socket: tcpSocket,
-      ca: this.ca,
-      servername: SERVER_NAME,
-      minVersion: "TLSv1.3",
-      ALPNProtocols: ["h2"],
-      rejectUnauthorized: true,
-      checkServerIdentity: (name, certificate) => {
-        this.publicKey = new X509Certificate(certificate.raw).publicKey.export({ type: "spki", format: "der" });
-        if (trust.isKeyRevoked(this.publicKey)) return new Error("the server's certificate is revoked");
-        return checkServerIdentity(name, certificate);
-      },
-    });
+    const socket = tls ? this.#startHandshake(tcpSocket, tls, trust) : tcpSocket;
     this.#socket = socket.setTimeout(IDLE_TIMEOUT_MS, () => this.destroy());
     // Replies that precede the end of the connection are read first.
     const handleEnd = (): void => {
@@ -144,6 +135,7 @@ export class Http2Connection {
       socket.once("secureConnect", resolve);
       socket.once("close", () => reject(new Error("the connection closed during its handshake")));
       if (!this.isOpen()) socket.destroy();
+      else if (!tls) resolve();
     });
     const connection = {
       countReceivedBytes: () => tcpSocket.bytesRead,
@@ -155,7 +147,21 @@ export class Http2Connection {
     return this.#startSession(socket);
   }
 
-  #startSession(socket: TLSSocket): ClientHttp2Session {
+  #startHandshake(socket: Socket, tls: ConnectionOptions, trust: Trust): Socket {
+    return connectTls({
+      ...tls,
+      socket,
+      ALPNProtocols: ["h2"],
+      rejectUnauthorized: true,
+      checkServerIdentity: (name, certificate) => {
+        this.publicKey = new X509Certificate(certificate.raw).publicKey.export({ type: "spki", format: "der" });
+        if (trust.isKeyRevoked(this.publicKey)) return new Error("the server's certificate is revoked");
+        return checkServerIdentity(name, certificate);
+      },
+    });
+  }
+
+  #startSession(socket: Socket): ClientHttp2Session {
     if (socket.destroyed) throw new Error("the connection closed after its handshake");
     const filteredSocket = new Duplex({
       read() {},
@@ -164,8 +170,8 @@ export class Http2Connection {
       writev: (chunks, callback) =>
         void socket.write(Buffer.concat(chunks.map(({ chunk }) => chunk)), () => callback()),
     });
-    // The URL only sets `:authority`, which Node.js would form from an IPv6 address without its brackets.
-    const session = connect(`https://${SERVER_NAME}`, {
+    // The URL only sets `:scheme`. Node.js would form `:authority` from an IPv6 address without its brackets.
+    const session = connect(`${this.server.tls ? "https" : "http"}://${this.server.authority}`, {
       createConnection: () => filteredSocket,
       settings: { enablePush: false, initialWindowSize: WINDOW_BYTES },
     });

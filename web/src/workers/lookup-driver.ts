@@ -50,8 +50,9 @@ export class LookupDriver {
     transport: Transport,
     createStoredState: (session: Session) => StoredState,
     reportOutdatedConfig: (message: string) => void,
+    clockOffsetMs?: number,
   ) {
-    this.#session = new Session(config, transport.usesBrowserUrls, timeoutMs);
+    this.#session = new Session(config, transport.usesBrowserUrls, timeoutMs, clockOffsetMs);
     this.#transport = transport;
     this.#storedState = createStoredState(this.#session);
     this.#reportOutdatedConfig = reportOutdatedConfig;
@@ -68,20 +69,30 @@ export class LookupDriver {
   }
 
   async prepare(operation?: Operation): Promise<void> {
+    const preparation = this.#session.startPreparation(operation);
     const endTask = this.#activity.beginTask();
-    let events: Promise<ExchangeEvent>[] = [];
     try {
       // The next lookup reports an error.
       const isLoaded = await this.#loadState().then(
         () => true,
         () => false,
       );
-      const exchanges = isLoaded ? this.#session.startPreparation(operation, performance.now()) : [];
-      events = exchanges.map((exchange) => this.#activity.trackRequest(this.#runExchange(exchange)));
+      const startRound = (): Promise<ExchangeEvent>[] =>
+        (isLoaded && !this.#isClosed ? preparation.startRound(performance.now()) : []).map((exchange) =>
+          this.#activity.trackRequest(this.#runExchange(exchange)),
+        );
+      let events: Promise<ExchangeEvent>[];
+      try {
+        events = startRound();
+      } finally {
+        endTask();
+      }
+      for (; events.length > 0; events = startRound()) {
+        await Promise.all(events.map(async (event) => (await event).free()));
+      }
     } finally {
-      endTask();
+      preparation.free();
     }
-    await Promise.all(events.map(async (event) => (await event).free()));
   }
 
   /** Returns the outcome of the last decoder step, once the floor has been raised to its version. */

@@ -30,7 +30,7 @@ export interface ApplicationService {
 }
 
 export interface Platform {
-  createTransport(): Transport;
+  createTransport(config: ClientConfig): Transport;
   createFloorStore(config: ClientConfig): FloorStore | null;
   /** Absent in a browser, which also delays timers to save power. */
   stallMonitor?: StallMonitor;
@@ -39,6 +39,7 @@ export interface Platform {
 export interface ClientSettings {
   config: ClientConfig;
   timeoutMs: number | undefined;
+  clockOffsetMs?: number | undefined;
   floorLocation: "platform" | "application" | "memory";
   /** Whether the application's store has `exchangeReservations`. */
   exchangesReservations?: boolean;
@@ -70,7 +71,7 @@ export class NetworkService {
 
   async addClient(
     clientId: number,
-    { config, timeoutMs, floorLocation, exchangesReservations, previousState }: ClientSettings,
+    { config, timeoutMs, clockOffsetMs, floorLocation, exchangesReservations, previousState }: ClientSettings,
   ): Promise<void> {
     const createFloorStore = (): FloorStore | null => {
       if (floorLocation === "memory") return null;
@@ -95,10 +96,11 @@ export class NetworkService {
     const driver = new LookupDriver(
       config,
       timeoutMs,
-      this.#platform.createTransport(),
+      this.#platform.createTransport(config),
       (session) =>
         new StoredState(session, createFloorStore(), floorLocation === "application", previousState, reportState),
       reportOutdatedConfig,
+      clockOffsetMs,
     );
     this.#drivers.set(clientId, driver);
     await driver.waitForStoredState();

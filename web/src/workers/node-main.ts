@@ -11,7 +11,7 @@ import { connectToStorageWorker, type StorageWorkerSetup, startStorageWorker } f
 parentPort?.once("message", (setup: WorkerSetup | StorageWorkerSetup) => {
   if (setup.role === "storage") return startStorageWorker(setup);
   startWorker(setup, {
-    createTransport: () => new Http2Transport(),
+    createTransport: (config) => new Http2Transport(config.relay_ca_certificate_pem),
     createFloorStore: (config) =>
       config.floor_file ? openFloorStore(config.floor_file, config.table_id, connectToStorageWorker()) : null,
     stallMonitor: new StallMonitor(),

@@ -5,6 +5,7 @@ import { clampTimeout } from "./timers.js";
 
 /** `ADVICE_HEADER` in the `tpir-protocol` crate. */
 const ADVICE_HEADER = "tpir-advice";
+const INITIAL_BUFFER_BYTES = 64 << 10;
 
 /** The server reset the connection during its handshake, as an overloaded one does. */
 export class RejectionError extends Error {}
@@ -22,13 +23,13 @@ export function createReply(
   status: number | undefined,
   getHeader: (name: string) => string | undefined,
   chunks: AsyncIterable<Uint8Array>,
-): OperatorReply {
+): Reply {
   if (status === 429) throw new RateLimitError(getHeader("retry-after"));
   if (status !== 200) throw new Error(`HTTP status ${status}`);
   return { advice: getHeader(ADVICE_HEADER), chunks };
 }
 
-export interface OperatorReply {
+export interface Reply {
   /** The value of {@link ADVICE_HEADER}. */
   advice: string | undefined;
   chunks: AsyncIterable<Uint8Array>;
@@ -40,6 +41,15 @@ export interface OperatorRequest {
   endpoint: string;
   path: string;
   body: Uint8Array<ArrayBuffer>;
+  maxReplyBytes: number;
+}
+
+export interface RelayRequest {
+  /** One of the configuration's `relay_urls`. */
+  relayUrl: string;
+  path: string;
+  /** Without one, the request is a GET, whose reply an HTTP cache may supply. */
+  body: Uint8Array<ArrayBuffer> | undefined;
   maxReplyBytes: number;
 }
 
@@ -55,7 +65,10 @@ export interface Transport {
   readonly usesBrowserUrls: boolean;
 
   /** Posts `request` and returns a reply with status 200. Throws on any other outcome. */
-  postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): Promise<OperatorReply>;
+  postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): Promise<Reply>;
+
+  /** The same for a relay. */
+  fetchFromRelay(request: RelayRequest, signal: AbortSignal, trust: Trust): Promise<Reply>;
 
   close?(): void;
 }
@@ -74,11 +87,19 @@ export async function sendRequest(
     setTimeout(() => controller.abort(), clampTimeout(exchange.getDeadlineMs() - performance.now()));
   let timer = startTimer();
   try {
-    const { advice, chunks } = await transport.postRequest(request, controller.signal, trust);
+    const { advice, chunks } = await ("relayUrl" in request
+      ? transport.fetchFromRelay(request, controller.signal, trust)
+      : transport.postRequest(request, controller.signal, trust));
     if (advice !== undefined) exchange.recordAdvice(advice, performance.now());
-    const body = new Uint8Array(request.maxReplyBytes);
+    // The limit on a relay's download is far above its usual size, so the buffer grows as needed.
+    let body = new Uint8Array(Math.min(request.maxReplyBytes, INITIAL_BUFFER_BYTES));
     let length = 0;
     for await (const chunk of chunks) {
+      if (length + chunk.length > body.length) {
+        const previous = body;
+        body = new Uint8Array(Math.min(request.maxReplyBytes, 2 * (length + chunk.length)));
+        body.set(previous);
+      }
       // Throws a RangeError once the reply exceeds maxReplyBytes.
       body.set(chunk, length);
       length += chunk.length;

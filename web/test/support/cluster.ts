@@ -39,14 +39,15 @@ export class TestCluster {
     this.configFile = join(this.#clusterDirectory, "client.toml");
   }
 
-  static async create(records: object[] = RECORDS): Promise<TestCluster> {
+  /** Most tests observe or disturb the direct path, so the default is a cluster without relays. */
+  static async create(records: object[] = RECORDS, options = ["--relays", "0"]): Promise<TestCluster> {
     const cluster = new TestCluster(await mkdtemp(join(tmpdir(), "tpir-web-")));
     const tableFile = join(cluster.temporaryDirectory, "table.jsonl");
     await writeFile(
       tableFile,
       records.map((record) => `${JSON.stringify(record)}\n`),
     );
-    await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach");
+    await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach", ...options);
     return cluster;
   }
 
@@ -80,10 +81,12 @@ export class TestCluster {
     return join(this.#clusterDirectory, relativePath);
   }
 
+  async listProcesses(): Promise<{ name: string; role: string; operator: number | null; pid: number | null }[]> {
+    return JSON.parse(await runTpir("cluster", "status", "--dir", this.#clusterDirectory, "--json")).processes;
+  }
+
   async killOperators(...operators: number[]): Promise<void> {
-    const output = await runTpir("cluster", "status", "--dir", this.#clusterDirectory, "--json");
-    const processes: { operator: number | null; pid: number | null }[] = JSON.parse(output).processes;
-    for (const { operator, pid } of processes) {
+    for (const { operator, pid } of await this.listProcesses()) {
       if (pid && operator && operators.includes(operator)) process.kill(pid, "SIGKILL");
     }
   }

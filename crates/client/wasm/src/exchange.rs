@@ -1,4 +1,4 @@
-//! Bindings of [`sans_io::Exchange`].
+//! Bindings of [`sans_io::Exchange`] and [`sans_io::RelayExchange`], which a driver runs alike.
 
 use serde::Serialize;
 use serde_bytes::Bytes;
@@ -9,78 +9,125 @@ use crate::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
 
 #[wasm_bindgen(typescript_custom_section)]
 const OUTGOING_REQUEST_TYPE: &str = r#"
-export interface OutgoingRequest {
-  operator: number; endpoint: string; path: string; body: Uint8Array<ArrayBuffer>; maxReplyBytes: number;
-}
+export type OutgoingRequest = { path: string; maxReplyBytes: number } & (
+  | { operator: number; endpoint: string; body: Uint8Array<ArrayBuffer> }
+  | { relayUrl: string; body: Uint8Array<ArrayBuffer> | undefined }
+);
 "#;
 
 #[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-struct OutgoingRequest<'a> {
-    operator: u8,
-    endpoint: &'a str,
-    path: &'a str,
-    body: &'a Bytes,
-    max_reply_bytes: u32,
+#[serde(untagged, rename_all_fields = "camelCase")]
+enum OutgoingRequest<'a> {
+    Operator { operator: u8, endpoint: &'a str, path: &'a str, body: &'a Bytes, max_reply_bytes: u32 },
+    Relay { relay_url: &'a str, path: &'a str, body: Option<&'a Bytes>, max_reply_bytes: u32 },
 }
 
 #[wasm_bindgen]
-pub struct Exchange(pub(crate) sans_io::Exchange);
+pub struct Exchange(Destination);
+
+enum Destination {
+    Operator(sans_io::Exchange),
+    Relay(sans_io::RelayExchange),
+}
 
 #[wasm_bindgen]
 pub struct ExchangeEvent(pub(crate) sans_io::ExchangeEvent);
+
+/// Evaluates `$body` for either kind of exchange.
+macro_rules! match_exchange {
+    ($destination:expr, |$exchange:pat_param| $body:expr) => {
+        match $destination {
+            Destination::Operator($exchange) => $body,
+            Destination::Relay($exchange) => $body,
+        }
+    };
+}
+
+impl From<sans_io::Exchange> for Exchange {
+    fn from(exchange: sans_io::Exchange) -> Self {
+        Self(Destination::Operator(exchange))
+    }
+}
+
+impl From<sans_io::RelayExchange> for Exchange {
+    fn from(exchange: sans_io::RelayExchange) -> Self {
+        Self(Destination::Relay(exchange))
+    }
+}
 
 #[wasm_bindgen]
 impl Exchange {
     #[wasm_bindgen(js_name = getRequest, unchecked_return_type = "OutgoingRequest")]
     pub fn get_request(&self) -> Result<JsValue, JsValue> {
-        let request = self.0.get_request();
-        convert_to_js(&OutgoingRequest {
-            operator: request.operator.get(),
-            endpoint: &request.endpoint,
-            path: request.path,
-            body: Bytes::new(&request.body),
-            max_reply_bytes: request.max_reply_bytes as u32,
+        convert_to_js(&match &self.0 {
+            Destination::Operator(exchange) => {
+                let request = exchange.get_request();
+                OutgoingRequest::Operator {
+                    operator: request.operator.get(),
+                    endpoint: &request.endpoint,
+                    path: request.path,
+                    body: Bytes::new(&request.body),
+                    max_reply_bytes: request.max_reply_bytes as u32,
+                }
+            }
+            Destination::Relay(exchange) => {
+                let request = exchange.get_request();
+                OutgoingRequest::Relay {
+                    relay_url: &request.base_url,
+                    path: &request.path,
+                    body: request.body.as_deref().map(Bytes::new),
+                    max_reply_bytes: request.max_reply_bytes as u32,
+                }
+            }
         })
     }
 
     #[wasm_bindgen(js_name = recordBytes)]
     pub fn record_bytes(&mut self, byte_count: u32, now_ms: f64) -> Result<(), JsError> {
-        self.0.record_bytes(byte_count.into(), parse_milliseconds(now_ms)?);
+        let now = parse_milliseconds(now_ms)?;
+        match_exchange!(&mut self.0, |exchange| exchange.record_bytes(byte_count.into(), now));
         Ok(())
     }
 
+    /// A relay's advice is in its view, so its header is ignored.
     #[wasm_bindgen(js_name = recordAdvice)]
     pub fn record_advice(&self, header: &str, now_ms: f64) -> Result<(), JsError> {
-        self.0.record_advice(header, parse_milliseconds(now_ms)?);
+        if let Destination::Operator(exchange) = &self.0 {
+            exchange.record_advice(header, parse_milliseconds(now_ms)?);
+        }
         Ok(())
     }
 
+    /// A relay that rejects a connection counts as unreachable.
     #[wasm_bindgen(js_name = recordRejection)]
     pub fn record_rejection(&self, now_ms: f64) -> Result<(), JsError> {
-        self.0.record_rejection(parse_milliseconds(now_ms)?);
+        if let Destination::Operator(exchange) = &self.0 {
+            exchange.record_rejection(parse_milliseconds(now_ms)?);
+        }
         Ok(())
     }
 
     /// Records a reply with status 429 and its `Retry-After` header. Call it before `finish`.
     #[wasm_bindgen(js_name = recordRateLimit)]
-    pub fn record_rate_limit(&self, retry_after: Option<String>, now_ms: f64) -> Result<(), JsError> {
-        self.0.record_rate_limit(retry_after.as_deref(), parse_milliseconds(now_ms)?);
+    pub fn record_rate_limit(&mut self, retry_after: Option<String>, now_ms: f64) -> Result<(), JsError> {
+        let now = parse_milliseconds(now_ms)?;
+        match_exchange!(&mut self.0, |exchange| exchange.record_rate_limit(retry_after.as_deref(), now));
         Ok(())
     }
 
     #[wasm_bindgen(js_name = getDeadlineMs)]
     pub fn get_deadline_ms(&self) -> f64 {
-        convert_to_milliseconds(self.0.get_deadline())
+        convert_to_milliseconds(match_exchange!(&self.0, |exchange| exchange.get_deadline()))
     }
 
     #[wasm_bindgen(js_name = isPermitted)]
     pub fn is_permitted(&self) -> bool {
-        self.0.is_permitted()
+        match_exchange!(&self.0, |exchange| exchange.is_permitted())
     }
 
     /// Consumes the exchange. `body` is absent if the request failed.
     pub fn finish(self, body: Option<Vec<u8>>, now_ms: f64) -> Result<ExchangeEvent, JsError> {
-        Ok(ExchangeEvent(self.0.finish(body.map(Into::into), parse_milliseconds(now_ms)?)))
+        let (body, now) = (body.map(Into::into), parse_milliseconds(now_ms)?);
+        Ok(ExchangeEvent(match_exchange!(self.0, |exchange| exchange.finish(body, now))))
     }
 }

@@ -7,6 +7,7 @@
 
 mod exchange;
 mod planner;
+mod preparation;
 mod record;
 mod search;
 mod session;

@@ -38,12 +38,19 @@ enum PlannerStep {
 #[wasm_bindgen]
 pub struct Planner {
     inner: sans_io::Planner,
-    unsent_exchange: Option<sans_io::Exchange>,
+    unsent_exchange: Option<Exchange>,
 }
 
 impl From<sans_io::Planner> for Planner {
     fn from(inner: sans_io::Planner) -> Self {
         Self { inner, unsent_exchange: None }
+    }
+}
+
+impl Planner {
+    fn offer_exchange(&mut self, exchange: Exchange) -> PlannerStep {
+        self.unsent_exchange = Some(exchange);
+        PlannerStep::Send
     }
 }
 
@@ -54,11 +61,8 @@ impl Planner {
         use sans_io::PlannerStep as Step;
         let encode_row = |row: &FetchedRow| ByteBuf::from(row.to_bytes());
         convert_to_js(&match self.inner.poll(parse_milliseconds(now_ms)?) {
-            Step::Send(exchange) => {
-                self.unsent_exchange = Some(exchange);
-                PlannerStep::Send
-            }
-            Step::SendToRelay(_) => unreachable!("`Session::new` creates a session without relays"),
+            Step::Send(exchange) => self.offer_exchange(exchange.into()),
+            Step::SendToRelay(exchange) => self.offer_exchange(exchange.into()),
             Step::WaitUntil(time) => PlannerStep::Wait { until_ms: convert_to_milliseconds(time) },
             Step::PersistFloor(version) => PlannerStep::PersistFloor { version },
             Step::Refuse(refusal) => PlannerStep::Refuse { refusal: refusal.into() },
@@ -78,7 +82,7 @@ impl Planner {
     /// Returns the exchange of the `send` step that `poll` has just returned.
     #[wasm_bindgen(js_name = takeExchange)]
     pub fn take_exchange(&mut self) -> Result<Exchange, JsError> {
-        self.unsent_exchange.take().map(Exchange).ok_or_else(|| JsError::new("the latest step is not `send`"))
+        self.unsent_exchange.take().ok_or_else(|| JsError::new("the latest step is not `send`"))
     }
 
     #[wasm_bindgen(js_name = getDeadlineMs)]

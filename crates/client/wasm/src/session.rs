@@ -1,14 +1,23 @@
 //! Bindings of [`Reader`] and its [`sans_io::Session`].
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tpir_client::sans_io::{self, Floor, LookupOptions, Reader};
 use tpir_client::{ClientConfig, EndpointPolicy, MatrixId, OUTDATED_CONFIG_MESSAGE};
 use wasm_bindgen::prelude::*;
 
-use crate::exchange::Exchange;
 use crate::planner::Planner;
+use crate::preparation::Preparation;
 use crate::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = Date, js_name = now)]
+    fn read_wall_clock_ms() -> f64;
+}
 
 /// A [`sans_io::RootRecord`].
 #[derive(Serialize, Deserialize)]
@@ -23,11 +32,22 @@ pub struct Session(Reader);
 
 #[wasm_bindgen]
 impl Session {
+    /// `clock_offset_ms` is added to the device's wall clock.
     #[wasm_bindgen(constructor)]
-    pub fn new(config: JsValue, uses_browser_urls: bool, timeout_ms: Option<f64>) -> Result<Session, JsValue> {
+    pub fn new(
+        config: JsValue,
+        uses_browser_urls: bool,
+        timeout_ms: Option<f64>,
+        clock_offset_ms: Option<f64>,
+    ) -> Result<Session, JsValue> {
         let config: ClientConfig = serde_wasm_bindgen::from_value(config)?;
         let policy = if uses_browser_urls { EndpointPolicy::Browser } else { EndpointPolicy::Sticky };
-        let session = sans_io::Session::new(&config, policy).map_err(JsError::from)?;
+        let clock_offset_ms = clock_offset_ms.unwrap_or(0.0);
+        if !clock_offset_ms.is_finite() {
+            return Err(JsError::new("clockOffsetMs must be a finite number").into());
+        }
+        let read_clock = move || Duration::from_millis((read_wall_clock_ms() + clock_offset_ms) as u64);
+        let session = sans_io::Session::with_relays(&config, policy, Arc::new(read_clock)).map_err(JsError::from)?;
         let timeout = timeout_ms.map_or(Ok(LookupOptions::default().timeout), parse_milliseconds)?;
         Ok(Self(Reader { session, floor: Floor::default(), timeout, generate_seed }))
     }
@@ -105,16 +125,14 @@ impl Session {
 
     /// `operation` is `"search"`, `"get"`, or absent for both.
     #[wasm_bindgen(js_name = startPreparation)]
-    pub fn start_preparation(&self, operation: Option<String>, now_ms: f64) -> Result<Vec<Exchange>, JsError> {
-        let matrices: &[MatrixId] = match operation.as_deref() {
+    pub fn start_preparation(&self, operation: Option<String>) -> Result<Preparation, JsError> {
+        let matrices: &'static [MatrixId] = match operation.as_deref() {
             None => &[MatrixId::Index, MatrixId::Records],
             Some("search") => &[MatrixId::Index],
             Some("get") => &[MatrixId::Records],
             Some(_) => return Err(JsError::new(r#"operation must be "search", "get" or absent"#)),
         };
-        let (session, now) = (&self.0.session, parse_milliseconds(now_ms)?);
-        let requests = session.prepare(matrices, generate_seed(), now).into_iter();
-        Ok(requests.map(|request| Exchange(sans_io::Exchange::new(session.clone(), request, now))).collect())
+        Ok(Preparation::new(self.0.session.clone(), matrices))
     }
 
     #[wasm_bindgen(js_name = startLookup)]
@@ -129,7 +147,7 @@ impl Session {
 }
 
 /// The module keeps no generator between lookups: each seed comes from `crypto.getRandomValues`.
-fn generate_seed() -> [u8; 32] {
+pub(crate) fn generate_seed() -> [u8; 32] {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).expect_throw("crypto.getRandomValues failed");
     seed

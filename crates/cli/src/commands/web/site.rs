@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
@@ -58,15 +60,15 @@ pub struct Site {
 impl Site {
     pub fn load(arguments: SiteArguments) -> Result<Self> {
         let config = ClientConfig { floor_file: None, ..tpir_files::load_config(&arguments.config)? };
-        Session::new(&config, EndpointPolicy::Browser)
+        Session::with_relays(&config, EndpointPolicy::Browser, Arc::new(Duration::default))
             .with_context(|| format!("a browser cannot use {}", arguments.config.display()))?;
         let asset_directory = find_asset_directory(arguments.assets.assets)?;
         let translations = match arguments.translations {
             Some(directory) => load_translations(&directory, &read_translation(&asset_directory.join(MESSAGES_FILE))?)?,
             None => BTreeMap::new(),
         };
-        let (operator_urls, translations) = (format_operator_urls(&config)?, serde_json::to_string(&translations)?);
-        let texts = [operator_urls, translations, serde_json::to_string(&config)?, arguments.title];
+        let (server_urls, translations) = (format_server_urls(&config)?, serde_json::to_string(&translations)?);
+        let texts = [server_urls, translations, serde_json::to_string(&config)?, arguments.title];
         Ok(Self { index_html: fill_template(&asset_directory, texts)?, asset_directory })
     }
 
@@ -116,12 +118,13 @@ fn fill_template(asset_directory: &Path, texts: [String; 4]) -> Result<String> {
 }
 
 /// Returns the sources of the Content Security Policy's `connect-src` directive.
-fn format_operator_urls(config: &ClientConfig) -> Result<String> {
-    let urls = config.operators.iter().flat_map(|operator| &operator.browser_urls);
+fn format_server_urls(config: &ClientConfig) -> Result<String> {
+    let operators = config.operators.iter().filter(|_| config.allows_direct_path());
+    let urls = config.relay_urls.iter().chain(operators.flat_map(|operator| &operator.browser_urls));
     for url in urls.clone() {
         ensure!(
             url.split('/').nth(2).is_some_and(|authority| !authority.contains(['_', '~'])),
-            "the host of browser URL {url:?} has `_` or `~`, which no Content Security Policy can allow"
+            "the host of URL {url:?} has `_` or `~`, which no Content Security Policy can allow"
         );
     }
     Ok(urls.map(|url| format!("{url}/")).collect::<Vec<_>>().join(" "))

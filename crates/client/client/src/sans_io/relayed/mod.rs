@@ -4,6 +4,7 @@
 //! that a relay says is advice. As there, no decision can depend on the key. `docs/relay.md` states the rules.
 
 mod attempt;
+mod downloads;
 mod exchange;
 mod fetch;
 mod keys;

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use tpir_pir::OperatorSet;
 use tpir_protocol::relay::View;
-use tpir_table::{Hash, MatrixId};
+use tpir_table::MatrixId;
 
 use super::{Interruption, RelayProgress, RelayedFetch};
 use crate::RefusalReason;
 use crate::sans_io::lookup::{Lookup, RowRequirements};
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::relayed::attempt::{AttemptPlan, RelayedAttempt};
-use crate::sans_io::relayed::offers::{Offer, SnapshotError};
+use crate::sans_io::relayed::downloads::{Obstacle, compute_min_view_time};
+use crate::sans_io::relayed::offers::Offer;
 use crate::sans_io::relayed::relays::{Download, FailureCause};
 use crate::sans_io::session::SessionState;
-use crate::sans_io::statuses::{MAX_SEARCH_STATUS_AGE, MAX_STATUS_AGE};
 
 /// A relay is silent if a download gets no byte for this long. A later reply restores it.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,14 +34,6 @@ enum Preparation {
     Attempt(AttemptPlan),
     /// The public page of a search, whose later queries show that its version is fresh.
     PublicPage(Snapshot),
-}
-
-/// Why the current view leads to no attempt.
-enum Obstacle {
-    Downloads(Vec<Download>),
-    UnusableView(FailureCause),
-    Invalid,
-    PinExpired,
 }
 
 impl RelayedFetch {
@@ -97,23 +89,10 @@ impl RelayedFetch {
         now: Duration,
     ) -> Result<Preparation, Obstacle> {
         let matrix = requirements.matrix;
-        let max_age = if matrix == MatrixId::Index { MAX_SEARCH_STATUS_AGE } else { MAX_STATUS_AGE };
-        let min_view_time = *progress.min_view_time.get_or_insert(now.saturating_sub(max_age));
-        let view = state.find_view(relay_index, matrix, min_view_time)?;
-        state.follow_root(relay_index, &view)?;
+        let min_view_time = *progress.min_view_time.get_or_insert(compute_min_view_time(matrix, now));
+        let view = state.load_view(relay_index, matrix, min_view_time)?;
         let offer = self.choose_offer(state, &view, progress, requirements)?;
-        // The keys and the metadata download together.
-        let keys_part = state.get_relays().find_part(&view.keys_part);
-        let (snapshot, keys_part) = match (state.assemble_snapshot(&offer, matrix), keys_part) {
-            (Ok(snapshot), Some(keys_part)) => (snapshot, keys_part),
-            (Err(SnapshotError::Invalid), _) => return Err(Obstacle::Invalid),
-            (Ok(_), None) => return Err(Obstacle::from_parts([view.keys_part])),
-            (Err(SnapshotError::MissingParts(hashes)), keys_part) => {
-                return Err(Obstacle::from_parts(
-                    hashes.into_iter().chain(keys_part.is_none().then_some(view.keys_part)),
-                ));
-            }
-        };
+        let (snapshot, keys_part) = state.load_offer(&view, &offer, matrix)?;
         state.get_relays().remember_offer(&offer);
         if requirements.is_public_page && self.is_search {
             return Ok(Preparation::PublicPage(snapshot));
@@ -195,7 +174,8 @@ fn await_next_view(
 ) -> Interruption {
     let (since, due_at) = progress.unusable_view.get_or_insert((now, now));
     let waited = now.saturating_sub(*since);
-    if waited >= if cause == FailureCause::BelowFloor { LAG_TIMEOUT } else { NO_QUORUM_TIMEOUT } {
+    let gives_up_at = *since + if cause == FailureCause::BelowFloor { LAG_TIMEOUT } else { NO_QUORUM_TIMEOUT };
+    if now >= gives_up_at {
         // The version that the caller asks for may not exist yet, which is no fault of the relay.
         let awaits_new_version = cause == FailureCause::BelowFloor && requirements.min_version > requirements.floor;
         match (awaits_new_version, allows_direct_path) {
@@ -205,49 +185,9 @@ fn await_next_view(
         }
     }
     if now < *due_at {
-        return Interruption::WaitUntil(*due_at);
+        return Interruption::WaitUntil(if now < gives_up_at { gives_up_at.min(*due_at) } else { *due_at });
     }
     *due_at = now + (waited / 4).clamp(MIN_VIEW_POLL_INTERVAL, MAX_VIEW_POLL_INTERVAL);
     progress.min_view_time = Some(now + Duration::from_nanos(1));
     Interruption::WaitUntil(now)
-}
-
-impl Obstacle {
-    fn from_parts(hashes: impl IntoIterator<Item = Hash>) -> Self {
-        Self::Downloads(hashes.into_iter().map(Download::Part).collect())
-    }
-}
-
-impl SessionState {
-    /// Returns the relay's view if it has arrived at or after `min_time`.
-    fn find_view(&mut self, relay_index: usize, matrix: MatrixId, min_time: Duration) -> Result<Arc<View>, Obstacle> {
-        let lacks_metadata = self.matrices[matrix].cache.get_latest().is_none();
-        let relays = self.get_relays();
-        let prefers_complete_view = lacks_metadata && !relays.has_http_cache;
-        let relay = &mut relays.relays[relay_index];
-        if let Some(received) = relay.view.as_ref().filter(|received| received.received_at >= min_time) {
-            return Ok(received.view.clone());
-        }
-        let is_complete = relay.needs_complete_view || prefers_complete_view && relay.view.is_none();
-        Err(Obstacle::Downloads(vec![Download::View(is_complete.then_some(matrix))]))
-    }
-
-    /// Processes the root document of `view`, which is the relay's current one, if it can tell the session anything.
-    fn follow_root(&mut self, relay_index: usize, view: &View) -> Result<(), Obstacle> {
-        let needs_root_part = self.needs_root_part(view);
-        let relays = self.get_relays();
-        if !needs_root_part
-            || relays.relays[relay_index].view.as_ref().is_none_or(|received| received.is_root_processed)
-        {
-            return Ok(());
-        }
-        let hashes = [view.root_part, view.keys_part];
-        let [Some(root_part), Some(keys_part)] = hashes.map(|hash| relays.find_part(&hash)) else {
-            return Err(Obstacle::from_parts(hashes.into_iter().filter(|hash| relays.find_part(hash).is_none())));
-        };
-        relays.relays[relay_index].view.iter_mut().for_each(|received| received.is_root_processed = true);
-        // If the part is unusable, so are the announcements that name its document.
-        _ = self.process_root_part(view, &root_part, &keys_part);
-        Ok(())
-    }
 }

@@ -1,0 +1,38 @@
+//! The rounds of downloads that precede a first lookup or search.
+
+use tpir_client::{MatrixId, sans_io};
+use wasm_bindgen::prelude::*;
+
+use crate::exchange::Exchange;
+use crate::parse_milliseconds;
+use crate::session::generate_seed;
+
+#[wasm_bindgen]
+pub struct Preparation {
+    session: sans_io::Session,
+    matrices: &'static [MatrixId],
+    remaining_round_count: u32,
+}
+
+impl Preparation {
+    pub(crate) fn new(session: sans_io::Session, matrices: &'static [MatrixId]) -> Self {
+        Self { session, matrices, remaining_round_count: sans_io::Session::MAX_RELAYED_PREPARATION_ROUND_COUNT }
+    }
+}
+
+#[wasm_bindgen]
+impl Preparation {
+    /// Call it again once the returned exchanges have finished, until it returns none.
+    #[wasm_bindgen(js_name = startRound)]
+    pub fn start_round(&mut self, now_ms: f64) -> Result<Vec<Exchange>, JsError> {
+        let (session, now) = (&self.session, parse_milliseconds(now_ms)?);
+        let Some(remaining_round_count) = self.remaining_round_count.checked_sub(1) else { return Ok(Vec::new()) };
+        if let Some(exchanges) = session.prepare_relayed(self.matrices, generate_seed(), now) {
+            self.remaining_round_count = remaining_round_count;
+            return Ok(exchanges.into_iter().map(Exchange::from).collect());
+        }
+        self.remaining_round_count = 0;
+        let requests = session.prepare(self.matrices, generate_seed(), now).into_iter();
+        Ok(requests.map(|request| sans_io::Exchange::new(session.clone(), request, now).into()).collect())
+    }
+}
