@@ -173,6 +173,13 @@ groups:
         annotations:
           summary: Most probe rounds find that readers are refused.
 
+      - alert: TpirNoFallback
+        expr: tpir_probe_fallback_refused == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The direct path refuses readers, so they depend on the relays.
+
       - alert: TpirEndpointLying
         expr: max_over_time(tpir_probe_endpoint_fault{fault="lying"}[1h]) == 1
         labels: { severity: critical }

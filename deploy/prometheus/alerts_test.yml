@@ -138,7 +138,15 @@ tests:
       - { series: 'tpir_relay_usable_operators{instance="healthy"}', values: "7+0x18 6 6" }
       - { series: 'tpir_relay_operator_suspected{operator="faulty"}', values: "0+0x10 1 0+0x9" }
       - { series: 'tpir_relay_operator_suspected{operator="healthy"}', values: "0+0x20" }
+      - { series: 'tpir_probe_fallback_refused{instance="faulty"}', values: "1+0x20" }
+      - { series: 'tpir_probe_fallback_refused{instance="healthy"}', values: "0+0x18 1 1" }
     alert_rule_test:
+      - alertname: TpirNoFallback
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The direct path refuses readers, so they depend on the relays.
       - alertname: TpirRelaySuspectsOperator
         eval_time: 20m
         exp_alerts:

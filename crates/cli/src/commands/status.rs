@@ -31,7 +31,7 @@ pub struct Arguments {
     /// if they would stop with one replica fewer.
     #[arg(long, value_name = "FILE")]
     editor_config: Option<PathBuf>,
-    /// Print {newest_version, lookup_refusal, is_config_outdated, operators, publishers, edits}.
+    /// Print {newest_version, lookup_refusal, fallback_refusal, is_config_outdated, operators, relays, publishers, edits}.
     #[arg(long)]
     json: bool,
 }
@@ -160,6 +160,19 @@ fn print_report(report: &Report) -> Result<()> {
             ),
         ]
     });
+    let relay_rows = report.lookups.relays.iter().enumerate().map(|(index, relay)| {
+        let endpoint = &relay.url.endpoint;
+        [
+            format!("relay {index}"),
+            endpoint.address.clone(),
+            if relay.serves_native_clients { "serving" } else { "not serving" }.into(),
+            format_optional(endpoint.version),
+            "-".into(),
+            "-".into(),
+            "-".into(),
+            format_optional(endpoint.faults.keys().min().map(|fault| fault.get_name())),
+        ]
+    });
     let publisher_rows = report.publishers.iter().enumerate().map(|(index, publisher)| {
         [
             format!("publisher {index}"),
@@ -174,7 +187,7 @@ fn print_report(report: &Report) -> Result<()> {
     });
     print_table(
         ["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "DEVICE", "FAULT"],
-        operator_rows.chain(publisher_rows),
+        operator_rows.chain(relay_rows).chain(publisher_rows),
     )?;
     writeln!(stdout())?;
     for operator in &report.lookups.operators {
@@ -190,15 +203,23 @@ fn print_report(report: &Report) -> Result<()> {
             }
         }
     }
+    for endpoint in report.lookups.relays.iter().map(|relay| &relay.url.endpoint) {
+        for (fault, evidence) in &endpoint.faults {
+            writeln!(stdout(), "The relay at {} is {}: {evidence}", endpoint.address, fault.get_name())?;
+        }
+    }
     if report.lookups.is_config_outdated {
         writeln!(
             stdout(),
             "The configuration is outdated: the owner has changed operators. These are the current ones."
         )?;
     }
-    match &report.lookups.lookup_refusal {
-        Some(reason) => writeln!(stdout(), "Lookups are refused: {reason}.")?,
-        None => writeln!(stdout(), "Lookups work.")?,
+    match (&report.lookups.lookup_refusal, &report.lookups.fallback_refusal) {
+        (Some(reason), _) => writeln!(stdout(), "Lookups are refused: {reason}.")?,
+        (None, Some(reason)) => {
+            writeln!(stdout(), "Lookups work, but readers have no fallback from the relays: {reason}.")?
+        }
+        (None, None) => writeln!(stdout(), "Lookups work.")?,
     }
     let summary = match &report.edits {
         None => return Ok(()),

@@ -40,6 +40,7 @@ mod search_rules;
 mod slow_disks;
 mod stale_names;
 mod status;
+mod status_paths;
 mod unread_log;
 mod unreadable_sector;
 mod upgrade;

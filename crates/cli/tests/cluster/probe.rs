@@ -86,7 +86,7 @@ fn flip_own_bit(operator: OperatorId, answer: &mut [u8]) {
 
 #[test]
 fn probe_names_up_to_five_liars_and_no_other_operator() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     for liars in [&[][..], &[4], &[1, 7], &[2, 3, 5], &[1, 2, 4, 6, 7]] {
         let report = run_round_with_liars(&fixture, liars, |operator, _, answer| flip_own_bit(operator, answer));
         assert_eq!(list_operators(&report, Fault::Lying), liars, "{report:#?}");
@@ -98,7 +98,7 @@ fn probe_names_up_to_five_liars_and_no_other_operator() {
 /// The liars' answers and those of operator 1 lie on one line, as do those of the other honest operators.
 #[test]
 fn probe_names_liars_that_agree_on_a_forged_table() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     for liars in [&[2, 3, 4][..], &[2, 3, 4, 5, 6]] {
         let report = run_round_with_liars(&fixture, liars, |operator, query, answer| {
             let mut differences = vec![0; 64 * BLOCK_BYTES];
@@ -121,7 +121,7 @@ fn probe_names_liars_that_agree_on_a_forged_table() {
 
 #[test]
 fn probe_names_liars_that_are_honest_in_audits_or_lie_only_in_searches() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     let report = run_round_with_liars(&fixture, &[1, 2, 3], |operator, query, answer| {
         if query.kind != (QueryKind::Full { is_fallback: false }) && query.matrix == MatrixId::Index {
             flip_own_bit(operator, answer);
@@ -132,7 +132,7 @@ fn probe_names_liars_that_are_honest_in_audits_or_lie_only_in_searches() {
 
 #[test]
 fn probe_names_a_liar_that_refuses_audits() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     let report = run_round(&fixture, |operator, _, path, request, reply| {
         if operator.get() != 5 || path != QUERY_PATH {
             Ok(reply)
@@ -148,7 +148,7 @@ fn probe_names_a_liar_that_refuses_audits() {
 
 #[test]
 fn probe_names_the_lying_replica_and_ignores_malformed_addresses() {
-    let fixture = Fixture::with_synthetic_cluster("--replicas 2");
+    let fixture = Fixture::with_synthetic_cluster("--replicas 2 --relays 0");
     let liar = fixture.load_client_config().operators[2].endpoints[1].clone();
     let expected = [liar.clone()];
     let report = run_round(&fixture, move |operator, address, path, _, reply| {
@@ -171,7 +171,7 @@ fn probe_names_the_lying_replica_and_ignores_malformed_addresses() {
 
 #[test]
 fn probe_names_a_source_of_forged_metadata() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     let first_source = Arc::new(Mutex::new(None));
     let liar = first_source.clone();
     let report = run_round(&fixture, move |operator, _, path, _, reply| {
@@ -187,7 +187,7 @@ fn probe_names_a_source_of_forged_metadata() {
 
 #[test]
 fn probe_of_honest_operators_sends_only_what_readers_send() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     let masks = Arc::new(Mutex::new(HashSet::new()));
     let seen_masks = masks.clone();
     let report = run_round(&fixture, move |_, _, path, request, reply| {
@@ -212,7 +212,7 @@ fn write_config_with_three_liars(fixture: &Fixture) {
 
 #[test]
 fn status_names_three_liars_and_slow_endpoints() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     write_config_with_three_liars(&fixture);
     let text = String::from_utf8(fixture.assert_exit_code("status --config liars.toml", 3).stdout).unwrap();
     assert_eq!(text.matches(" is lying: ").count(), 3, "{text}");
@@ -225,7 +225,7 @@ fn status_names_three_liars_and_slow_endpoints() {
 
 #[test]
 fn probe_exports_each_endpoints_faults() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     write_config_with_three_liars(&fixture);
     let address = fixture.ports.get_address(100);
     let mut command =
@@ -251,7 +251,7 @@ fn probe_exports_each_endpoints_faults() {
 #[test]
 fn status_names_expiring_and_missing_public_certificates() {
     let fixture = Fixture::new();
-    fixture.run_command(&fixture.format_up_command("--synthetic 100x100 --browser-tls --no-start"));
+    fixture.run_command(&fixture.format_up_command("--synthetic 100x100 --relays 0 --browser-tls --no-start"));
     let mut authorities = String::new();
     for id in 1..=7 {
         let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
@@ -296,7 +296,7 @@ fn status_names_expiring_and_missing_public_certificates() {
 
 #[test]
 fn probe_reports_no_refusal_while_two_operators_refuse_every_query_as_overloaded() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     let report = run_round(&fixture, |operator, _, path, _, reply| {
         if path != QUERY_PATH || operator.get() > 2 {
             return Ok(reply);

@@ -67,6 +67,10 @@ impl RelayTls {
     pub fn new(relay_ca_certificate_pem: Option<&str>) -> Result<Self, TlsError> {
         let mut roots = relay_ca_certificate_pem.map_or_else(|| Ok(RootCertStore::empty()), parse_authority)?;
         roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
+        Self::from_roots(roots)
+    }
+
+    pub fn from_roots(roots: RootCertStore) -> Result<Self, TlsError> {
         Ok(Self(create_browser_tls_config(roots, get_crypto_provider())?))
     }
 

@@ -18,7 +18,7 @@ use crate::survey::encode_head_request;
 use crate::{BrowserUrlReport, EndpointReport, Fault, Probe};
 
 /// Covers name resolution, two handshakes and a head request.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 const SECONDS_PER_DAY: i64 = 86_400;
 const EXPIRY_WARNING_SECONDS: i64 = 14 * SECONDS_PER_DAY;
 
@@ -48,16 +48,41 @@ impl Probe {
         url: &str,
         report: &mut BrowserUrlReport,
     ) -> Result<()> {
+        let Some(server) = self.check_certificate(url, Some(&operator.ca_certificate_pem), report).await? else {
+            return Ok(());
+        };
+        let (started_at, path) = (Instant::now(), format!("{}{HEAD_PATH}", server.path_prefix));
+        let reply =
+            server.create_client(Default::default()).post(&path, encode_head_request(), MAX_HEAD_REPLY_BYTES).await?;
+        report.endpoint.record_latency(started_at.elapsed());
+        let head = self.verify_head(url, &reply)?;
+        (report.endpoint.version, report.endpoint.root_serial) = (Some(head.version), Some(head.root_serial));
+        Ok(())
+    }
+
+    /// Returns the CAs that a browser is taken to trust for `url`. `own_ca` counts only for a local cluster.
+    pub(crate) fn list_browser_roots(&self, url: &str, own_ca: Option<&str>) -> Result<RootCertStore> {
+        let mut roots = self.browser_roots.as_ref().unwrap_or_else(|| &SYSTEM_ROOTS).clone();
+        if let Some(own_ca) = own_ca.filter(|_| self.browser_roots.is_none() && is_loopback_url(url)) {
+            roots.extend(parse_authority(own_ca)?.roots);
+        }
+        Ok(roots)
+    }
+
+    /// Connects as a browser does, and records when the certificate expires. Returns `None` for a URL without TLS.
+    pub(crate) async fn check_certificate(
+        &self,
+        url: &str,
+        own_ca: Option<&str>,
+        report: &mut BrowserUrlReport,
+    ) -> Result<Option<BrowserServer>> {
         if let Some(location) = url.strip_prefix("http://") {
             // Only a local cluster has such a URL, which has no certificate and is served by a native endpoint's process.
             let address = location.split('/').next().unwrap_or(location);
             TcpStream::connect(if address.contains(':') { address.into() } else { format!("{address}:80") }).await?;
-            return Ok(());
+            return Ok(None);
         }
-        let mut roots = self.browser_roots.as_ref().unwrap_or_else(|| &SYSTEM_ROOTS).clone();
-        if self.browser_roots.is_none() && is_loopback_url(url) {
-            roots.extend(parse_authority(&operator.ca_certificate_pem)?.roots);
-        }
+        let roots = self.list_browser_roots(url, own_ca)?;
         let server = BrowserServer::resolve_url(url, create_browser_tls_config(roots, get_crypto_provider())?).await?;
         let chain = server.fetch_certificate_chain().await.context("a browser cannot connect")?;
         let (_, leaf) = x509_parser::parse_x509_certificate(chain.first().context("the server sent no certificate")?)?;
@@ -68,14 +93,7 @@ impl Probe {
             let days = remaining_seconds as f64 / SECONDS_PER_DAY as f64;
             report.endpoint.add_fault(Fault::Expiring, format_args!("its certificate expires in {days:.1} days"));
         }
-
-        let (started_at, path) = (Instant::now(), format!("{}{HEAD_PATH}", server.path_prefix));
-        let reply =
-            server.create_client(Default::default()).post(&path, encode_head_request(), MAX_HEAD_REPLY_BYTES).await?;
-        report.endpoint.record_latency(started_at.elapsed());
-        let head = self.verify_head(url, &reply)?;
-        (report.endpoint.version, report.endpoint.root_serial) = (Some(head.version), Some(head.root_serial));
-        Ok(())
+        Ok(Some(server))
     }
 }
 

@@ -2,14 +2,16 @@
 //!
 //! A round asks every endpoint for its head, and then runs new readers of random keys until each endpoint has been in a
 //! quorum. These are the real client, so their requests are a reader's. If one needs more than its quorum, an audit
-//! decides which of the answers that were already given are wrong.
+//! decides which of the answers that were already given are wrong. A round ends with one lookup by each other path.
 
 #![forbid(unsafe_code)]
 
 mod audit;
 mod browser;
+mod browser_transport;
 mod metrics;
 mod operators;
+mod paths;
 mod reader;
 mod report;
 mod request;
@@ -25,7 +27,7 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_
 use tpir_table::{ManifestVerifier, MatrixId};
 
 pub use metrics::encode_metrics;
-pub use report::{BrowserUrlReport, EndpointReport, Fault, OperatorReport, Report};
+pub use report::{BrowserUrlReport, EndpointReport, Fault, OperatorReport, RelayReport, Report};
 
 use crate::request::Route;
 
@@ -39,6 +41,7 @@ pub struct Probe {
     is_config_outdated: bool,
     /// Follows the root documents in head replies, as a reader does.
     verifier: ManifestVerifier,
+    /// Its clients use only the direct path.
     factory: ClientFactory,
     wrap: TransportWrapper,
     max_latency: Duration,
@@ -49,8 +52,7 @@ pub struct Probe {
 impl Probe {
     /// An endpoint is slow if one request takes longer than `max_latency`, with the handshake if it needs one.
     pub fn new(config: ClientConfig, max_latency: Duration) -> Result<Self, ClientError> {
-        let config = config.without_relays();
-        let factory = ClientFactory::new(&config)?;
+        let factory = create_direct_factory(&config)?;
         let (verifier, wrap) = (config.create_verifier(), Box::new(|transport| transport));
         let probe =
             Self { config, is_config_outdated: false, verifier, factory, wrap, max_latency, browser_roots: None };
@@ -90,16 +92,22 @@ impl Probe {
             for matrix in MatrixId::ALL {
                 let mut refusal = self.run_reader(&route, excluded, matrix, &mut report).await?;
                 // The excluded operators count as faults, which a real reader does not have.
-                if refusal.is_some() && !excluded.is_empty() && report.lookup_refusal.is_none() {
+                if refusal.is_some() && !excluded.is_empty() && report.direct_refusals.native.is_none() {
                     refusal = self.run_reader(&route, OperatorSet::default(), matrix, &mut report).await?;
                 }
-                report.lookup_refusal = report.lookup_refusal.take().or(refusal);
+                report.direct_refusals.native = report.direct_refusals.native.take().or(refusal);
             }
         }
         self.check_lag(&mut report).await;
-        report.summarize(self.max_latency);
+        report.count_serving_operators();
+        self.check_paths(&mut report).await;
+        report.summarize(self.max_latency, self.config.allows_direct_path());
         Ok(report)
     }
+}
+
+fn create_direct_factory(config: &ClientConfig) -> Result<ClientFactory, ClientError> {
+    ClientFactory::new(&config.clone().without_relays())
 }
 
 /// Returns routes, each with the operators to leave out, whose quorums together include every serving endpoint.

@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::{Fault, Report};
+use crate::{BrowserUrlReport, EndpointReport, Fault, Report};
 
 type GaugeFamily = Family<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>;
 
@@ -27,6 +27,10 @@ pub fn encode_metrics(report: &Report, completed_at: SystemTime) -> String {
         &[],
         report.lookup_refusal.is_some().into(),
     );
+    register_gauge("fallback_refused", "1 if readers would be refused without the relays, otherwise 0")(
+        &[],
+        report.fallback_refusal.is_some().into(),
+    );
     register_gauge("config_outdated", "1 if the owner has changed operators since the configuration, otherwise 0")(
         &[],
         report.is_config_outdated.into(),
@@ -37,29 +41,35 @@ pub fn encode_metrics(report: &Report, completed_at: SystemTime) -> String {
     let set_latency = register_gauge("endpoint_latency_seconds", "The endpoint's slowest reply in the round");
     let set_expiry =
         register_gauge("certificate_expiry_timestamp_seconds", "When the browser URL's certificate expires");
+    let create_labels = |party: &str, endpoint: &EndpointReport| {
+        [("operator", party.to_owned()), ("endpoint", endpoint.address.escape_default().to_string())]
+    };
+    let record_endpoint = |party: &str, endpoint: &EndpointReport| {
+        let labels = create_labels(party, endpoint);
+        if let Some(latency_ms) = endpoint.latency_ms {
+            set_latency(&labels, latency_ms as f64 / 1000.0);
+        }
+        for fault in Fault::ALL {
+            let labels = [&labels[..], &[("fault", fault.get_name().into())]].concat();
+            set_fault(&labels, endpoint.faults.contains_key(&fault).into());
+        }
+    };
+    let record_url = |party: &str, url: &BrowserUrlReport| {
+        record_endpoint(party, &url.endpoint);
+        if let Some(timestamp) = url.certificate_expiry_timestamp {
+            set_expiry(&create_labels(party, &url.endpoint), timestamp as f64);
+        }
+    };
     for operator in &report.operators {
-        let operator_label = [("operator", operator.id.to_string())];
-        set_serving_count(&operator_label, operator.serving_endpoint_count as f64);
+        let party = operator.id.to_string();
+        set_serving_count(&[("operator", party.clone())], operator.serving_endpoint_count as f64);
         if let Some(lag) = operator.lag {
-            set_lag(&operator_label, lag as f64);
+            set_lag(&[("operator", party.clone())], lag as f64);
         }
-        for url in &operator.browser_urls {
-            let labels = [operator_label[0].clone(), ("endpoint", url.endpoint.address.escape_default().to_string())];
-            if let Some(timestamp) = url.certificate_expiry_timestamp {
-                set_expiry(&labels, timestamp as f64);
-            }
-        }
-        for endpoint in operator.iterate_all_endpoints() {
-            let labels = [operator_label[0].clone(), ("endpoint", endpoint.address.escape_default().to_string())];
-            if let Some(latency_ms) = endpoint.latency_ms {
-                set_latency(&labels, latency_ms as f64 / 1000.0);
-            }
-            for fault in Fault::ALL {
-                let labels = [&labels[..], &[("fault", fault.get_name().into())]].concat();
-                set_fault(&labels, endpoint.faults.contains_key(&fault).into());
-            }
-        }
+        operator.endpoints.iter().for_each(|endpoint| record_endpoint(&party, endpoint));
+        operator.browser_urls.iter().for_each(|url| record_url(&party, url));
     }
+    report.relays.iter().for_each(|relay| record_url("relay", &relay.url));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
     text

@@ -1,14 +1,14 @@
 //! Following the owner's changes of operators. The probe's keys are random, so it needs none of a reader's limits.
 
 use futures::future::join_all;
-use tpir_client::{ClientError, ClientFactory};
+use tpir_client::ClientError;
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest};
 use tpir_protocol::{decode, encode};
 
 use crate::request::post_with_timeout;
-use crate::{Probe, Report};
+use crate::{Probe, Report, create_direct_factory};
 
 impl Probe {
     /// Adopts the operators of the newest root document from a serving endpoint of `report`, if they are not the
@@ -52,7 +52,7 @@ impl Probe {
         }
         self.config.publisher_key = configured.root_key;
         self.config.root_chain = update.chain.skip_through(configured.serial);
-        self.factory = ClientFactory::new(&self.config)?;
+        self.factory = create_direct_factory(&self.config)?;
         Ok(true)
     }
 }

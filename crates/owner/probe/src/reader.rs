@@ -23,10 +23,14 @@ use crate::audit::{Audit, Sample};
 use crate::request::{Route, parse_answer, post_with_timeout};
 use crate::{Fault, Probe, Report};
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A reader that cannot query the planned quorum in this time may use any operator.
 const MAX_EXCLUSION_DURATION: Duration = Duration::from_secs(3);
 const KEY_LENGTH: usize = 24;
+
+pub(crate) fn generate_key() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), KEY_LENGTH)
+}
 
 struct Exchange {
     operator: OperatorId,
@@ -102,7 +106,7 @@ impl Probe {
         });
         let options = ClientOptions { lookup_timeout: LOOKUP_TIMEOUT, ..ClientOptions::default() };
         let client = self.factory.create_client(transport.clone(), options)?;
-        let text = Alphanumeric.sample_string(&mut rand::rng(), KEY_LENGTH);
+        let text = generate_key();
         let refusal = match matrix {
             MatrixId::Records => client.fetch_row(text, 0).await.err(),
             MatrixId::Index => client.fetch_search(&text).await.err(),

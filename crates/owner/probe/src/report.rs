@@ -39,15 +39,45 @@ impl Fault {
     }
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub newest_version: Option<u64>,
     /// Why readers are refused, or `None` if lookups work.
     pub lookup_refusal: Option<String>,
+    /// Why readers would be refused if every relay failed. `None` if they would not, or if there are no relays.
+    pub fallback_refusal: Option<String>,
     /// The owner has changed operators since the configuration. The report is about the current ones.
     pub is_config_outdated: bool,
     /// Indexed by [`OperatorId::index`].
     pub operators: Vec<OperatorReport>,
+    pub relays: Vec<RelayReport>,
+    #[serde(skip)]
+    pub(crate) serves_browsers: bool,
+    #[serde(skip)]
+    pub(crate) direct_refusals: DirectRefusals,
+}
+
+/// Why the direct path refuses each kind of reader.
+#[derive(Debug, Default)]
+pub(crate) struct DirectRefusals {
+    pub native: Option<String>,
+    /// Not checked if native clients are refused, since browsers then are too.
+    pub browser: Option<String>,
+}
+
+impl DirectRefusals {
+    pub fn find_refusal(&self) -> Option<String> {
+        self.native.as_ref().or(self.browser.as_ref()).cloned()
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct RelayReport {
+    /// Its latency is that of a new reader's whole lookup.
+    #[serde(flatten)]
+    pub url: BrowserUrlReport,
+    pub serves_native_clients: bool,
+    pub serves_browsers: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -96,10 +126,14 @@ pub struct EndpointReport {
     pub faults: BTreeMap<Fault, String>,
 }
 
+/// An error can quote an operator, and is printed to terminals.
+pub(crate) fn sanitize_evidence(evidence: impl Display) -> String {
+    format!("{evidence:#}").replace(char::is_control, " ")
+}
+
 impl EndpointReport {
     pub(crate) fn add_fault(&mut self, fault: Fault, evidence: impl Display) {
-        // An error can quote an operator, and is printed to terminals.
-        self.faults.entry(fault).or_insert_with(|| format!("{evidence:#}").replace(char::is_control, " "));
+        self.faults.entry(fault).or_insert_with(|| sanitize_evidence(evidence));
     }
 
     pub(crate) fn record_latency(&mut self, latency: Duration) {
@@ -125,29 +159,43 @@ impl Report {
         endpoints.find(|endpoint| endpoint.address == address).expect("routes hold only surveyed addresses")
     }
 
-    pub(crate) fn summarize(&mut self, max_latency: Duration) {
+    pub(crate) fn summarize(&mut self, max_latency: Duration, allows_direct_path: bool) {
         let endpoints = self.operators.iter_mut().flat_map(|OperatorReport { endpoints, browser_urls, .. }| {
             endpoints.iter_mut().chain(browser_urls.iter_mut().map(|url| &mut url.endpoint))
         });
-        for endpoint in endpoints {
+        for endpoint in endpoints.chain(self.relays.iter_mut().map(|relay| &mut relay.url.endpoint)) {
             if let Some(latency_ms) =
                 endpoint.latency_ms.filter(|&latency| Duration::from_millis(latency) > max_latency)
             {
                 endpoint.add_fault(Fault::Slow, format_args!("a reply took {latency_ms} ms"));
             }
         }
+        let forbidden = (!allows_direct_path).then(|| "the configuration sets direct_fallback = false".to_owned());
+        let direct_refusal = forbidden.clone().or_else(|| self.direct_refusals.find_refusal());
+        if self.relays.is_empty() {
+            self.lookup_refusal = direct_refusal;
+            return;
+        }
+        let native_refusal = forbidden.or_else(|| self.direct_refusals.native.clone());
+        let native_refusal = native_refusal.filter(|_| !self.relays.iter().any(|relay| relay.serves_native_clients));
+        let lacks_browser_relay = self.serves_browsers && !self.relays.iter().any(|relay| relay.serves_browsers);
+        let refusal = native_refusal.or_else(|| direct_refusal.clone().filter(|_| lacks_browser_relay));
+        self.lookup_refusal = refusal.map(|reason| format!("no relay serves them, and {reason}"));
+        self.fallback_refusal = direct_refusal.filter(|_| allows_direct_path);
+    }
+
+    /// Records a refusal of the direct path if too few operators serve, whatever the readers' results were.
+    pub(crate) fn count_serving_operators(&mut self) {
         let is_usable = |endpoint: &EndpointReport| endpoint.version.is_some() && !endpoint.is_lying();
         let usable_operators = self.operators.iter().filter(|operator| operator.endpoints.iter().any(is_usable));
         let usable_count = usable_operators.clone().count();
         let is_up = |url: &BrowserUrlReport| !url.endpoint.faults.contains_key(&Fault::Down);
         let browser_count = usable_operators.filter(|operator| operator.browser_urls.iter().any(is_up)).count();
-        // No page can be exported unless every operator lists a URL.
-        let serves_browsers = self.operators.iter().all(|operator| !operator.browser_urls.is_empty());
         if usable_count < QUORUM_SIZE {
-            self.lookup_refusal =
+            self.direct_refusals.native =
                 Some(format!("{usable_count} operators serve without lying; a lookup needs {QUORUM_SIZE}"));
-        } else if serves_browsers && browser_count < QUORUM_SIZE {
-            self.lookup_refusal =
+        } else if self.serves_browsers && browser_count < QUORUM_SIZE {
+            self.direct_refusals.browser =
                 Some(format!("{browser_count} operators serve browsers at their URLs; a lookup needs {QUORUM_SIZE}"));
         }
     }

@@ -32,10 +32,10 @@ impl Probe {
         let transport = self.create_transport();
         let surveys = self.config.operators.iter().map(|operator| self.survey_operator(&*transport, operator));
         let mut report = Report {
-            newest_version: None,
-            lookup_refusal: None,
-            is_config_outdated: false,
             operators: join_all(surveys).await,
+            // No page can be exported unless every operator lists a URL.
+            serves_browsers: self.config.operators.iter().all(|operator| !operator.browser_urls.is_empty()),
+            ..Report::default()
         };
         report.raise_newest_version(report.operators.iter().filter_map(|operator| operator.version).max());
         report

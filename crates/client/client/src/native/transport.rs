@@ -18,7 +18,7 @@ use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
 use tpir_table::Hash;
 use tpir_transport::browser::RelayTls;
-use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic, read_body};
+use tpir_transport::{HttpClient, NetError, ReplyBody, Revocations, TlsClientConfig, Traffic, read_body};
 
 use super::process_local::ProcessLocal;
 use crate::Trust;
@@ -47,7 +47,11 @@ impl TransportReply {
         request: http::Request<Bytes>,
         max_reply_bytes: usize,
     ) -> Result<Self, NetError> {
-        let response = client.send(request).await?;
+        Self::read_response(client.send(request).await?, max_reply_bytes).await
+    }
+
+    /// The part of [`Self::fetch`] that follows the response's headers.
+    pub async fn read_response(response: http::Response<ReplyBody>, max_reply_bytes: usize) -> Result<Self, NetError> {
         let status = response.status();
         let get_header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
         if status == StatusCode::TOO_MANY_REQUESTS {

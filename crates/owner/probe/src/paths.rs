@@ -1,0 +1,95 @@
+//! A real lookup by each path that readers use: through each relay, and directly, as a native client and as a browser.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow};
+use futures::future::{join, join_all};
+use tokio::time::timeout;
+use tpir_client::{ClientConfig, ClientFactory, ClientOptions, EndpointPolicy, Transport};
+use tpir_transport::browser::RelayTls;
+
+use crate::browser::CHECK_TIMEOUT;
+use crate::browser_transport::BrowserTransport;
+use crate::reader::{LOOKUP_TIMEOUT, generate_key};
+use crate::report::sanitize_evidence;
+use crate::{BrowserUrlReport, EndpointReport, Fault, Probe, RelayReport, Report};
+
+impl Probe {
+    /// Adds the relays to `report`, and the result of a browser's direct lookup unless it is already known to fail.
+    pub(crate) async fn check_paths(&self, report: &mut Report) {
+        let needs_browser = report.serves_browsers && report.direct_refusals.find_refusal().is_none();
+        let check_direct_path = async {
+            let config = self.config.clone().without_relays();
+            let result = if needs_browser { self.fetch_as_browser(&config).await } else { Ok(0) };
+            result.err().map(|error| sanitize_evidence(format_args!("a browser's lookup failed: {error}")))
+        };
+        let relay_checks = self.config.relay_urls.iter().map(|url| self.check_relay(url, report.serves_browsers));
+        let (browser_refusal, relays) = join(check_direct_path, join_all(relay_checks)).await;
+        report.direct_refusals.browser = report.direct_refusals.browser.take().or(browser_refusal);
+        report.relays = relays;
+    }
+
+    async fn check_relay(&self, url: &str, serves_browsers: bool) -> RelayReport {
+        let config = ClientConfig { relay_urls: vec![url.into()], direct_fallback: Some(false), ..self.config.clone() };
+        let endpoint = EndpointReport { address: url.into(), ..EndpointReport::default() };
+        let (mut report, started_at) =
+            (BrowserUrlReport { endpoint, certificate_expiry_timestamp: None }, Instant::now());
+        let native_lookup = async {
+            let factory = ClientFactory::new(&config)?;
+            let transport = (self.wrap)(Arc::new(factory.create_transport(Arc::default())));
+            let version = fetch_random_key(&factory, transport, EndpointPolicy::Sticky).await?;
+            anyhow::Ok((version, started_at.elapsed()))
+        };
+        let browser_lookup = async {
+            if serves_browsers {
+                let check = self.check_certificate(url, config.relay_ca_certificate_pem.as_deref(), &mut report);
+                timeout(CHECK_TIMEOUT, check).await.with_context(|| format!("no reply from {url}"))??;
+                self.fetch_as_browser(&config).await?;
+            }
+            anyhow::Ok(())
+        };
+        let (native_result, browser_result) = join(native_lookup, browser_lookup).await;
+        let (serves_native_clients, serves_browsers) =
+            (native_result.is_ok(), serves_browsers && browser_result.is_ok());
+        match native_result {
+            Ok((version, latency)) => {
+                report.endpoint.version = Some(version);
+                report.endpoint.record_latency(latency);
+            }
+            Err(error) => report.endpoint.add_fault(Fault::Down, error),
+        }
+        if let Some(error) = browser_result.err().filter(|_| serves_native_clients) {
+            report.endpoint.add_fault(Fault::Failing, error.context("a browser's lookup failed"));
+        }
+        RelayReport { url: report, serves_native_clients, serves_browsers }
+    }
+
+    /// Returns the version of the result.
+    async fn fetch_as_browser(&self, config: &ClientConfig) -> Result<u64> {
+        let operators = config.operators.iter().filter(|_| config.allows_direct_path());
+        let operators = operators.map(|operator| (&operator.browser_urls, Some(&*operator.ca_certificate_pem)));
+        let mut transport = BrowserTransport::default();
+        for (urls, own_ca) in operators.chain([(&config.relay_urls, config.relay_ca_certificate_pem.as_deref())]) {
+            for url in urls {
+                let tls = RelayTls::from_roots(self.list_browser_roots(url, own_ca)?)?;
+                transport.clients_by_url.insert(url.clone(), tls.create_client(url, Arc::default())?);
+            }
+        }
+        let transport = Arc::new(transport);
+        let result = fetch_random_key(&ClientFactory::new(config)?, transport.clone(), EndpointPolicy::Browser).await;
+        result.map_err(|refusal| match transport.latest_error.lock().take() {
+            Some(error) => anyhow!("{refusal}; the latest error was at {error}"),
+            None => refusal,
+        })
+    }
+}
+
+async fn fetch_random_key(
+    factory: &ClientFactory,
+    transport: Arc<dyn Transport>,
+    endpoint_policy: EndpointPolicy,
+) -> Result<u64> {
+    let options = ClientOptions { lookup_timeout: LOOKUP_TIMEOUT, endpoint_policy, ..ClientOptions::default() };
+    Ok(factory.create_client(transport, options)?.fetch_row(generate_key(), 0).await?.version())
+}
