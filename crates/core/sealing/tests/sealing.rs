@@ -81,7 +81,8 @@ fn an_announcement_verifies_only_if_every_field_is_the_signed_and_current_one() 
     let announce_again = |inputs: &mut Inputs| {
         inputs.announced = announcer.announce_key(inputs.descriptor.id, &inputs.root, inputs.unix_seconds + 120);
     };
-    let cases: [(&dyn Fn(&mut Inputs), Option<AnnouncementError>); 11] = [
+    type ChangeInputs<'a> = &'a dyn Fn(&mut Inputs);
+    let cases: [(ChangeInputs, Option<AnnouncementError>); 11] = [
         (&|inputs| inputs.unix_seconds += 119, None),
         (&|inputs| inputs.unix_seconds += 120, Some(Expired)),
         (&|inputs| inputs.announced.announcement.expires_at_unix_seconds += 1, Some(InvalidSignature)),

@@ -1,5 +1,6 @@
 //! Relays that are down or lie. None may cause a wrong answer, obtain a share, or stop a client that may go direct.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -165,25 +166,25 @@ fn a_relay_below_the_floor_is_left() {
 fn nothing_is_sealed_unless_five_announcements_are_genuine_and_current() {
     let model = Model::new();
     let (impostor, genuine, root) = (Arc::new(TestAnnouncer::generate()), model.clone(), model.root.clone());
-    let forgeries: [Arc<dyn Fn(_, _) -> _>; 4] = [
+    let forgeries: [Rc<dyn Fn(_, _) -> _>; 4] = [
         // The relay's own key, under the operator's signature and under its own.
-        Arc::new({
+        Rc::new({
             let public_key = impostor.opening_key.get_public_key().to_vec();
             move |_, mut announced: tpir_protocol::sealing::AnnouncedKey| {
                 announced.key.public_key = public_key.clone().into();
                 announced
             }
         }),
-        Arc::new(move |id, announced| impostor.announce_key(id, &root, announced.announcement.expires_at_unix_seconds)),
+        Rc::new(move |id, announced| impostor.announce_key(id, &root, announced.announcement.expires_at_unix_seconds)),
         // A colluding operator's key in place of an honest one's.
-        Arc::new({
+        Rc::new({
             let genuine = genuine.clone();
             move |id, announced| {
                 genuine.announcers[6].announce_key(id, &genuine.root, announced.announcement.expires_at_unix_seconds)
             }
         }),
         // A genuine announcement that has just expired.
-        Arc::new(move |id, announced| {
+        Rc::new(move |id, announced| {
             genuine.announcers[id.index()].announce_key(
                 id,
                 &genuine.root,
@@ -194,7 +195,7 @@ fn nothing_is_sealed_unless_five_announcements_are_genuine_and_current() {
     for (index, forge_key) in forgeries.into_iter().enumerate() {
         for forged_count in [2, 3] {
             let forge_key = forge_key.clone();
-            let modify_key = Arc::new(move |id: tpir_pir::OperatorId, key| {
+            let modify_key = Rc::new(move |id: tpir_pir::OperatorId, key| {
                 Some(if id.get() <= forged_count { forge_key(id, key) } else { key })
             });
             let mut client = TestClient::with_honest_relays(&Model { modify_key, ..model.clone() }, true);
@@ -210,7 +211,7 @@ fn nothing_is_sealed_unless_five_announcements_are_genuine_and_current() {
 fn a_verified_announcement_is_not_used_after_its_expiry() {
     let mut model = Model::new();
     let frozen = model.clone();
-    model.modify_key = Arc::new(move |id, _| Some(frozen.announce_key(id, START_TIME)));
+    model.modify_key = Rc::new(move |id, _| Some(frozen.announce_key(id, START_TIME)));
     let mut client = TestClient::with_honest_relays(&model, false);
     (0..10).for_each(|index| _ = client.run_lookup(&generate_key(index)).unwrap());
     client.now = START_TIME + Duration::from_secs(121);

@@ -1,6 +1,7 @@
 //! An honest relay together with the operators behind it.
 
 use std::collections::HashMap;
+use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -52,7 +53,7 @@ pub struct Model {
     /// The ages of the versions that the view offers, in its order.
     pub candidate_ages: Vec<Duration>,
     /// Applied to each operator's announcement before the relay shows it.
-    pub modify_key: Arc<dyn Fn(OperatorId, AnnouncedKey) -> Option<AnnouncedKey>>,
+    pub modify_key: Rc<dyn Fn(OperatorId, AnnouncedKey) -> Option<AnnouncedKey>>,
     pub parts: HashMap<String, Bytes>,
 }
 
@@ -79,7 +80,7 @@ impl Model {
             lags: Default::default(),
             liars: OperatorSet::default(),
             candidate_ages: vec![Duration::ZERO],
-            modify_key: Arc::new(|_, key| Some(key)),
+            modify_key: Rc::new(|_, key| Some(key)),
             parts: HashMap::new(),
         }
     }

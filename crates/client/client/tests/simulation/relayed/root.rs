@@ -1,5 +1,6 @@
 //! Root documents that arrive through a relay, or that it withholds.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,7 +56,7 @@ fn a_removed_operator_gets_no_share_although_it_announces_the_new_document() {
 fn three_announcements_and_a_relay_cannot_confirm_a_new_operator() {
     let old = Model::new();
     let mut relay = replace_operators(&old, &[1]);
-    relay.modify_key = Arc::new(|id: OperatorId, key| (id.get() <= 4).then_some(key));
+    relay.modify_key = Rc::new(|id: OperatorId, key| (id.get() <= 4).then_some(key));
     let mut client = create_client(&old, relay);
     assert!(client.run_lookup(&generate_key(1)).is_err() && client.list_queries().is_empty());
     let trust = client.reader.session.get_trust();
@@ -67,7 +68,7 @@ fn a_document_that_no_operator_announces_is_not_adopted() {
     let old = Model::new();
     let (mut relay, announcing) = (replace_operators(&old, &[1]), old.clone());
     relay.announcers = old.announcers.clone();
-    relay.modify_key = Arc::new(move |id, _| Some(announcing.announce_key(id, crate::driver::START_TIME)));
+    relay.modify_key = Rc::new(move |id, _| Some(announcing.announce_key(id, crate::driver::START_TIME)));
     let mut client = create_client(&old, relay);
     run_lookups(&mut client);
     assert_eq!(client.reader.session.get_trust().root.serial, 0);
