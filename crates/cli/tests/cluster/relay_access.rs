@@ -8,8 +8,8 @@ use tokio::runtime::Runtime;
 use tpir_deploy::Role;
 use tpir_fixtures::{fetch_http, wait_until};
 use tpir_protocol::relay::{
-    MAX_RELAYED_QUERY_BYTES, MAX_VIEW_REPLY_BYTES, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply,
-    VIEW_PATH, ViewReply,
+    MAX_ANSWER_BYTES, MAX_RELAYED_QUERY_BYTES, MAX_VIEW_REPLY_BYTES, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery,
+    RelayedReply, VIEW_PATH, ViewReply,
 };
 use tpir_protocol::relay_link::LinkReply;
 use tpir_protocol::root::ROOT_PATH;
@@ -137,11 +137,22 @@ fn malformed_and_forged_queries_are_refused_and_make_the_relay_avoid_nobody() {
     };
     let forged = RelayedQuery {
         context,
-        answer_bytes: 1000,
+        answer_bytes: manifest.matrices[MatrixId::Records].geometry.answer_bytes() as u32,
         needs_view: false,
         members: tpir_pir::OperatorId::all().take(5).map(create_member).collect(),
     };
     let post = |body: Vec<u8>| runtime.block_on(client.post(RELAYED_QUERY_PATH, body.into(), MAX_VIEW_REPLY_BYTES));
+    let oversized_member = (forged.members[0].0, SealedQuery { ciphertext: &[1; 100_000], ..forged.members[0].1 });
+    for query in [
+        RelayedQuery { answer_bytes: MAX_ANSWER_BYTES as u32, ..forged.clone() },
+        RelayedQuery { members: vec![oversized_member], ..forged.clone() },
+    ] {
+        // An operator that had received the query would be named.
+        assert!(matches!(
+            decode(&post(encode(&query)).unwrap()).unwrap(),
+            RelayedReply { outcome: RelayedOutcome::Failed { operators, .. }, view: Some(_) } if operators.is_empty()
+        ));
+    }
     for _ in 0..50 {
         assert!(matches!(
             decode(&post(encode(&forged)).unwrap()).unwrap(),

@@ -29,9 +29,11 @@ pub const MAX_VIEW_REPLY_BYTES: usize = MAX_VIEW_BYTES + MAX_CANDIDATE_COUNT * (
 pub const MAX_CANDIDATE_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE + 1;
 /// The key list, and three parts for each candidate.
 pub const MAX_INCLUDED_PART_COUNT: usize = 1 + 3 * MAX_CANDIDATE_COUNT;
-/// Upper bound on [`SealedQuery::ciphertext`], with room for HPKE's encapsulated key and tag.
+/// Upper bound on HPKE's encapsulated key and tag.
+pub const MAX_SEALING_OVERHEAD_BYTES: usize = 2048;
+/// Upper bound on [`SealedQuery::ciphertext`].
 pub const MAX_CIPHERTEXT_BYTES: usize =
-    MAX_SHARE_COUNT as usize * (MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES) + 2048;
+    MAX_SHARE_COUNT as usize * (MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES) + MAX_SEALING_OVERHEAD_BYTES;
 /// Upper bound on an encoded [`RelayedQuery`].
 pub const MAX_RELAYED_QUERY_BYTES: usize = QUORUM_SIZE * MAX_CIPHERTEXT_BYTES + 1024;
 /// Upper bound on [`RelayedQuery::answer_bytes`]. It exceeds a full answer from the widest matrix.

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderName, Method, Request, StatusCode, header};
+use axum::http::{HeaderName, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -19,16 +20,18 @@ use tower_http::cors::{Any, CorsLayer};
 use tower_http::timeout::TimeoutBody;
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::QUERY_PATH;
-use tpir_protocol::relay::RELAYED_QUERY_PATH;
+use tpir_protocol::relay::{MAX_RELAYED_QUERY_BYTES, RELAYED_QUERY_PATH};
 use tpir_transport::{ClientId, SocketDriver};
 
 use crate::activity::{ConnectionActivity, TrackedBody};
 use crate::buffer_budget::ConnectionUsage;
 use crate::certificates::ClientKind;
+use crate::client_limiter::ClientLimiter;
 use crate::client_policy::ClientPolicies;
 use crate::connection_table::ConnectionSlot;
 use crate::gate::GatePass;
 use crate::monitoring::ConnectionMetrics;
+use crate::trusted_proxy::{ClientSource, TrustedProxies};
 use crate::{GateFraction, Limits, PeerIdentity};
 
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -47,6 +50,8 @@ pub(crate) struct HttpService {
     router: Router,
     browser_router: Router,
     policies: ClientPolicies,
+    pub proxies: TrustedProxies,
+    pub client_limiter: Option<ClientLimiter>,
     pub read_timeout: Duration,
     write_timeout: Duration,
     idle_timeout: Duration,
@@ -73,6 +78,8 @@ impl HttpService {
             // `with_state` builds each handler's service once instead of once per request.
             router: router.with_state(()),
             policies: ClientPolicies::new(own_identity, limits, &metrics.slow_evictions),
+            proxies: TrustedProxies::default(),
+            client_limiter: None,
             read_timeout: Duration::from_secs(limits.read_timeout_seconds.get().into()),
             write_timeout: match (limits.write_timeout_seconds, own_identity) {
                 (Some(seconds), _) => Duration::from_secs(seconds.get().into()),
@@ -97,6 +104,7 @@ impl HttpService {
         stream: S,
         socket: &SocketDriver,
         kind: ClientKind,
+        source: ClientSource,
         client: Option<(ConnectionSlot, GatePass)>,
     ) -> CloseReason
     where
@@ -108,7 +116,7 @@ impl HttpService {
             ClientKind::Native => (&self.router, PeerIdentity::Anonymous),
             ClientKind::Browser => (&self.browser_router, PeerIdentity::Anonymous),
         };
-        let client_id = pass.as_ref().map_or_else(|| ClientId::from_name(peer), |pass| pass.client);
+        let source = if pass.is_some() { source } else { ClientSource::Connection(ClientId::from_name(peer)) };
         let policy = self.policies.get_policy(peer);
         let Ok(_permit) = policy.connection_permits.as_ref().map(Semaphore::try_acquire).transpose() else {
             return CloseReason::Rejected;
@@ -125,12 +133,13 @@ impl HttpService {
             if let ClientKind::Peer(_, key) = kind {
                 request.extensions_mut().insert(key);
             }
-            request.extensions_mut().insert(client_id);
+            let refusal = self.admit_request(source, &mut request);
+            let pass = pass.as_ref().filter(|_| refusal.is_none());
             request
                 .extensions_mut()
-                .insert(pass.as_ref().map_or(GateFraction(None), |pass| pass.record_request(ends_lookup, socket)));
+                .insert(pass.map_or(GateFraction(None), |pass| pass.record_request(ends_lookup, socket)));
             let open_request = (!is_trusted).then(|| activity.start_request(ends_lookup));
-            let response = handle_request(router.clone(), request, usage.clone(), self.read_timeout);
+            let response = handle_request(router.clone(), request, refusal, usage.clone(), self.read_timeout);
             async { response.await.map(|response| response.map(|body| TrackedBody::new(body, open_request))) }
         });
         // Polling a token locks it, so each connection polls its own child.
@@ -160,12 +169,37 @@ impl HttpService {
         }
         CloseReason::Finished
     }
+
+    /// Adds the client's id to `request`, or returns the reply that refuses it.
+    fn admit_request(&self, source: ClientSource, request: &mut Request<Incoming>) -> Option<Box<Response>> {
+        let client = match self.proxies.identify_request(source, request.headers()) {
+            Ok(client) => client,
+            Err(rejection) => return Some(rejection.into_response().into()),
+        };
+        request.extensions_mut().insert(client);
+        Some(self.client_limiter.as_ref()?.admit_request(client, request).err()?.into_response().into())
+    }
+}
+
+/// HTTP/1.1 closes a connection with an unread body, and a proxy that is still sending it would see a failure of the server
+/// instead of the refusal.
+async fn discard_http1_body(request: Request<Body>) {
+    if request.version() == Version::HTTP_2 {
+        return;
+    }
+    let (mut chunks, mut byte_count) = (request.into_body().into_data_stream(), 0);
+    while byte_count <= MAX_RELAYED_QUERY_BYTES
+        && let Some(Ok(chunk)) = chunks.next().await
+    {
+        byte_count += chunk.len();
+    }
 }
 
 /// `usage` is `None` for a trusted client.
 async fn handle_request(
     router: Router,
     request: Request<Incoming>,
+    refusal: Option<Box<Response>>,
     usage: Option<Arc<ConnectionUsage>>,
     read_timeout: Duration,
 ) -> Result<Response, Infallible> {
@@ -173,5 +207,9 @@ async fn handle_request(
     // The refusal has no body, so it cannot wait for the client's window.
     let Ok(_reservation) = usage.reserve_request() else { return Ok(StatusCode::SERVICE_UNAVAILABLE.into_response()) };
     let request = request.map(|body| usage.clone().limit_request_body(Body::new(TimeoutBody::new(read_timeout, body))));
+    if let Some(refusal) = refusal {
+        discard_http1_body(request).await;
+        return Ok(*refusal);
+    }
     Ok(router.oneshot(request).await?.map(|body| usage.limit_reply_body(body)))
 }

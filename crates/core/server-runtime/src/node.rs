@@ -18,11 +18,13 @@ use tpir_table::{ManifestVerifier, RootChain};
 use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 
 use crate::certificates::Certificates;
+use crate::client_limiter::ClientLimiter;
 use crate::connection::HttpService;
 use crate::monitoring::Monitoring;
 use crate::root_state::{POLL_INTERVAL, RootSource, RootState};
-use crate::server::{LinkHandler, Server, Transport, bind_listener};
-use crate::{LoadController, NodeConfig, PeerIdentity, logging, signals};
+use crate::server::{LinkHandler, Server, Transport, bind_listener, compute_max_connections};
+use crate::trusted_proxy::TrustedProxies;
+use crate::{ClientLimits, LoadController, NodeConfig, PeerIdentity, ProxyConfig, logging, signals};
 
 /// How long open requests may take to complete after the listener has closed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -126,13 +128,36 @@ impl Node {
 
     /// Like [`Self::serve`], and passes the connections of relays to `link_handler`. Without one, they are closed.
     pub async fn serve_with_links(&self, router: Router, link_handler: Option<LinkHandler>) -> Result<()> {
+        self.run_server(router, link_handler, None, None).await
+    }
+
+    /// Like [`Self::serve`], and applies `limits` to each client. `proxy` names the proxies that may state a client's address.
+    pub async fn serve_with_client_limits(
+        &self,
+        router: Router,
+        limits: &ClientLimits,
+        proxy: Option<&ProxyConfig>,
+    ) -> Result<()> {
+        self.run_server(router, None, Some(limits), proxy).await
+    }
+
+    async fn run_server(
+        &self,
+        router: Router,
+        link_handler: Option<LinkHandler>,
+        client_limits: Option<&ClientLimits>,
+        proxy: Option<&ProxyConfig>,
+    ) -> Result<()> {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
         let router = router.merge(self.0.root.clone().build_router());
         let metrics = &monitoring.connection_metrics;
-        let service =
+        let max_connections = compute_max_connections(&config.limits);
+        let mut service =
             HttpService::new(router, certificates.own_identity, &config.limits, metrics, shutdown_token.clone());
-        let server = Arc::new(Server::new(service, link_handler, certificates.clone(), monitoring, &config.limits));
+        service.client_limiter = client_limits.map(|limits| ClientLimiter::new(self, limits, max_connections));
+        service.proxies = proxy.map(TrustedProxies::new).transpose()?.unwrap_or_default();
+        let server = Arc::new(Server::new(service, link_handler, certificates.clone(), monitoring, max_connections));
         let plaintext_listener = config.plaintext_listen.map(|address| (address, Transport::Plaintext));
         for (address, transport) in std::iter::once((config.listen, Transport::Tls)).chain(plaintext_listener) {
             let accept_loop = server.clone().accept_connections(bind_listener(address)?, transport);

@@ -18,10 +18,12 @@ use tpir_transport::{BufferedSocket, ClientId, SocketDriver, read_tcp_info};
 
 use crate::Limits;
 use crate::certificates::{Access, Certificates, ClientKind};
+use crate::client_limiter::{ConnectionReservation, LimitExceeded};
 use crate::connection::{CloseReason, HttpService};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
 use crate::gate::{Gate, GatePass};
 use crate::monitoring::{ConnectionMetrics, Monitoring};
+use crate::trusted_proxy::{ClientSource, read_proxy_header};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -59,7 +61,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 }
 
 /// Leaves file descriptors for other nodes and for the store, which stops if it cannot create a file.
-fn compute_max_connections(limits: &Limits) -> usize {
+pub(crate) fn compute_max_connections(limits: &Limits) -> usize {
     let configured_count = u64::from(limits.max_connections.get());
     let open_file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let max_connections =
@@ -105,9 +107,9 @@ impl Server {
         link_handler: Option<LinkHandler>,
         certificates: Arc<Certificates>,
         monitoring: &Monitoring,
-        limits: &Limits,
+        max_connections: usize,
     ) -> Self {
-        let (max_connections, metrics) = (compute_max_connections(limits), monitoring.connection_metrics.clone());
+        let metrics = monitoring.connection_metrics.clone();
         Self {
             connection_tasks: TaskTracker::new(),
             anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
@@ -132,7 +134,7 @@ impl Server {
         loop {
             match listener.accept().await {
                 Ok((stream, address)) => {
-                    self.start_connection(stream, ClientId::identify_connection(address.ip()), transport).await
+                    self.start_connection(stream, self.service.proxies.identify_source(address.ip()), transport).await
                 }
                 Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
@@ -143,8 +145,20 @@ impl Server {
         }
     }
 
-    async fn start_connection(self: &Arc<Self>, stream: TcpStream, client: ClientId, transport: Transport) {
+    /// `source` is `None` if the connection starts with a PROXY protocol header.
+    async fn start_connection(self: &Arc<Self>, stream: TcpStream, source: Option<ClientSource>, transport: Transport) {
         self.metrics.accepted.inc();
+        // The limits on each client come first, so that a refused connection evicts nobody and adds no load.
+        let Ok(client_reservation) = self.admit_client(source) else {
+            _ = stream.set_zero_linger();
+            self.metrics.rejected.inc();
+            return;
+        };
+        // The gate measures a connection's own network path, which for a proxy says nothing about its clients.
+        let client = match source {
+            Some(ClientSource::Connection(client)) => client,
+            _ => ClientId::create_unique(),
+        };
         let Some(admission) = self.admit_connection(&stream, client, transport) else {
             self.metrics.rejected.inc();
             return;
@@ -153,8 +167,9 @@ impl Server {
         let mut socket_permit = self.socket_permits.clone().acquire_owned().await.ok();
         let server = self.clone();
         self.connection_tasks.spawn(async move {
+            let _client_reservation = client_reservation;
             server.metrics.open.inc();
-            match server.run_connection(stream, transport, admission, &mut socket_permit).await {
+            match server.run_connection(stream, transport, source, admission, &mut socket_permit).await {
                 Ok(CloseReason::Finished) => {}
                 Ok(CloseReason::Rejected) => _ = server.metrics.rejected.inc(),
                 Ok(CloseReason::WriteTimeout) => _ = server.metrics.write_timeouts.inc(),
@@ -165,6 +180,13 @@ impl Server {
             }
             server.metrics.open.dec();
         });
+    }
+
+    fn admit_client(&self, source: Option<ClientSource>) -> Result<Option<ConnectionReservation>, LimitExceeded> {
+        match (&self.service.client_limiter, source) {
+            (Some(limiter), Some(ClientSource::Connection(client))) => limiter.admit_connection(client),
+            _ => Ok(None),
+        }
     }
 
     fn admit_connection(&self, stream: &TcpStream, client: ClientId, transport: Transport) -> Option<Admission> {
@@ -195,18 +217,21 @@ impl Server {
         &self,
         stream: TcpStream,
         transport: Transport,
+        source: Option<ClientSource>,
         admission: Admission,
         socket_permit: &mut Option<OwnedSemaphorePermit>,
     ) -> Result<CloseReason> {
         let (socket, driver) = BufferedSocket::new(stream)?;
-        driver.run_connection(pin!(self.handle_connection(socket, &driver, transport, admission, socket_permit))).await
+        let connection = pin!(self.handle_connection(socket, &driver, transport, source, admission, socket_permit));
+        driver.run_connection(connection).await
     }
 
     async fn handle_connection(
         &self,
-        socket: BufferedSocket,
+        mut socket: BufferedSocket,
         driver: &SocketDriver,
         transport: Transport,
+        source: Option<ClientSource>,
         admission: Admission,
         socket_permit: &mut Option<OwnedSemaphorePermit>,
     ) -> Result<CloseReason> {
@@ -214,9 +239,22 @@ impl Server {
             Admission::AnyClient(slot, pass) => (Some((slot, pass)), None),
             Admission::PeerOnly(permit) => (None, Some(permit)),
         };
+        let (source, _client_reservation) = match source {
+            Some(source) => (source, None),
+            None => {
+                // A proxy sends the header at once, and the connection cannot be evicted until then.
+                let header = tokio::time::timeout(HANDSHAKE_PROTECTION_TIME, read_proxy_header(&mut socket));
+                let source = ClientSource::Connection(header.await??);
+                let Ok(reservation) = self.admit_client(Some(source)) else {
+                    driver.reset_on_close();
+                    return Ok(CloseReason::Rejected);
+                };
+                (source, reservation)
+            }
+        };
         driver.set_egress(client.as_ref().map(|(_, pass)| (self.gate.egress.clone(), pass.client)));
         if let Transport::Plaintext = transport {
-            return Ok(self.service.serve_connection(socket, driver, ClientKind::Browser, client).await);
+            return Ok(self.service.serve_connection(socket, driver, ClientKind::Browser, source, client).await);
         }
         let peers_only = match &client {
             Some((_, pass)) => !self.gate.wait_for_turn(pass).await,
@@ -247,7 +285,7 @@ impl Server {
         let stream = Box::new(stream);
         let serve_client = async {
             match access {
-                Access::Http(kind) => self.service.serve_connection(stream, driver, kind, client).await,
+                Access::Http(kind) => self.service.serve_connection(stream, driver, kind, source, client).await,
                 Access::RelayLink(_) => self.serve_link(stream).await,
             }
         };

@@ -7,7 +7,10 @@ use std::sync::LazyLock;
 /// Equal for the connections of one client. It is a hash with a key that lasts as long as the process, and has no
 /// `Debug`, so that nothing derived from an address can reach a log.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct ClientId(u64);
+pub struct ClientId {
+    hash: u64,
+    is_public: bool,
+}
 
 impl ClientId {
     /// One public IPv4 address or IPv6 /64 is one client. Any other address may be that of a proxy in front of the
@@ -20,21 +23,31 @@ impl ClientId {
                     || address.is_link_local()
                     || is_shared_address(address)) =>
             {
-                Self::from_name(address)
+                Self { is_public: true, ..Self::from_name(address) }
             }
             IpAddr::V6(address)
                 if !(address.is_loopback() || address.is_unique_local() || address.is_unicast_link_local()) =>
             {
-                Self::from_name(address.to_bits() >> 64)
+                Self { is_public: true, ..Self::from_name(address.to_bits() >> 64) }
             }
-            _ => Self(rand::random()),
+            _ => Self::create_unique(),
         }
+    }
+
+    /// Returns an id that equals no other.
+    pub fn create_unique() -> Self {
+        Self { hash: rand::random(), is_public: false }
     }
 
     /// Returns equal ids for equal names.
     pub fn from_name(name: impl Hash) -> Self {
         static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        Self(KEY.hash_one(name))
+        Self { hash: KEY.hash_one(name), is_public: false }
+    }
+
+    /// Returns whether the id stands for a public address. Limits for each client apply only to those.
+    pub fn is_public(self) -> bool {
+        self.is_public
     }
 }
 
@@ -63,6 +76,7 @@ mod tests {
             let [first_id, second_id] =
                 [first, second].map(|text| ClientId::identify_connection(text.parse().unwrap()));
             assert_eq!(first_id == second_id, expected, "{first} and {second}");
+            assert!(first != second || first_id.is_public() == expected, "{first}");
         }
     }
 }

@@ -1,11 +1,11 @@
 //! The relay's configuration file.
 
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tpir_files::ResolvePaths;
-use tpir_server_runtime::NodeConfig;
+use tpir_files::{ResolvePaths, resolve_path};
+use tpir_server_runtime::{ClientLimits, NodeConfig, ProxyConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,18 +27,33 @@ pub struct RelaySettings {
     /// `--corrupt-operators` need. It is off by default, because any reader could then make the relay resend queries and
     /// avoid operators. Turn it on only for a benchmark. See `journal/relay.md`.
     pub accepts_injected_faults: bool,
+    /// The output of `tpir web export`, which the relay then serves at `/`. It is read once, at the start.
+    pub page_directory: Option<PathBuf>,
+    pub client_limits: ClientLimits,
+    /// The proxies that may state a client's address.
+    pub proxy: Option<ProxyConfig>,
 }
 
 impl Default for RelaySettings {
     fn default() -> Self {
         let max_query_memory_mib = const { NonZeroU32::new(1024).unwrap() };
-        Self { thread_count: None, max_query_memory_mib, accepts_injected_faults: false }
+        Self {
+            thread_count: None,
+            max_query_memory_mib,
+            accepts_injected_faults: false,
+            page_directory: None,
+            client_limits: ClientLimits::default(),
+            proxy: None,
+        }
     }
 }
 
 impl ResolvePaths for Config {
     fn resolve_paths(&mut self, base_directory: &Path) {
         self.node.resolve_paths(base_directory);
+        if let Some(directory) = &mut self.relay.page_directory {
+            resolve_path(directory, base_directory);
+        }
     }
 }
 

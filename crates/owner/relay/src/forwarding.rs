@@ -14,6 +14,7 @@ use tpir_protocol::lookup::Refusal;
 use tpir_protocol::relay::RelayedQuery;
 use tpir_protocol::relay_link::LinkRefusal;
 use tpir_protocol::sealing::PadNonce;
+use tpir_transport::ClientId;
 
 use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
 use crate::operators::NoReplica;
@@ -44,6 +45,7 @@ pub(crate) struct ForwardingFailure {
 struct Forwarding<'a> {
     relay: &'a Relay,
     query: &'a RelayedQuery<'a>,
+    client: Option<ClientId>,
     faults: &'a InjectedFaults,
     events: QueryEventSender,
     members: Vec<Member>,
@@ -74,15 +76,17 @@ impl ForwardingFailure {
     }
 }
 
-/// Sends nothing unless every member has a replica with credit, so a refused lookup costs the operators nothing.
+/// Sends nothing unless every member has a replica with credit, so a refused lookup costs the operators nothing. `client` is
+/// `None` if the query may use all of the credit.
 pub(crate) async fn forward_query(
     relay: &Relay,
     query: &RelayedQuery<'_>,
+    client: Option<ClientId>,
     faults: &InjectedFaults,
 ) -> Result<CombinedAnswer, ForwardingFailure> {
     let (started_at, (events, mut received_events)) = (Instant::now(), mpsc::unbounded_channel());
     let members = Vec::from_iter(query.members.iter().map(|_| Member::default()));
-    let mut forwarding = Forwarding { relay, query, faults, events, members, sum: Vec::new(), late_at: None };
+    let mut forwarding = Forwarding { relay, query, client, faults, events, members, sum: Vec::new(), late_at: None };
     for (index, link) in forwarding.choose_first_replicas(started_at)?.into_iter().enumerate() {
         relay.operators.get_operator(query.members[index].0).record_first_transmission();
         if !forwarding.transmit_query(index, link, started_at) {
@@ -127,7 +131,13 @@ impl Forwarding<'_> {
             let mut earlier = transmissions.iter().filter(|transmission| Arc::ptr_eq(&transmission.link, link));
             earlier.try_fold(0, |count, transmission| (!transmission.has_failed).then_some(count + 1))
         };
-        self.relay.operators.get_operator(*operator).choose_replica(&self.query.context, &sealed.key_id, rank_link, now)
+        self.relay.operators.get_operator(*operator).choose_replica(
+            &self.query.context,
+            &sealed.key_id,
+            self.client,
+            rank_link,
+            now,
+        )
     }
 
     /// Returns whether `link` has taken the query of the member at `index`.
@@ -137,6 +147,7 @@ impl Forwarding<'_> {
         let query = OutgoingQuery {
             context: self.query.context,
             sealed: self.query.members[index].1,
+            client: self.client,
             is_resend: transmission_index > 0,
             stall: (faults.stall_share > 0.0 && rand::random::<f64>() < faults.stall_share)
                 .then_some(faults.stall_duration),

@@ -11,13 +11,14 @@ mod latency;
 mod link;
 mod metrics;
 mod operators;
+mod page;
+mod query_limits;
 mod routes;
 mod view;
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tpir_server_runtime::{Node, PeerIdentity};
 
@@ -25,6 +26,9 @@ use crate::audit::Sampler;
 pub use crate::config::{Config, RelaySettings};
 use crate::metrics::Metrics;
 use crate::operators::Operators;
+pub use crate::page::PAGE_HEADERS;
+use crate::page::load_page;
+use crate::query_limits::QueryMemory;
 use crate::routes::{Relay, create_router};
 use crate::view::ViewPublisher;
 
@@ -41,6 +45,10 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
+    let page = settings.page_directory.as_deref().map(|directory| {
+        load_page(directory).with_context(|| format!("cannot serve relay.page_directory {}", directory.display()))
+    });
+    let page = page.transpose()?.unwrap_or_default();
     let node = Node::start("relay", &node).await?;
     let identity = node.own_identity();
     ensure!(
@@ -60,9 +68,10 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
         metrics,
         sampler: Sampler::new(Instant::now()),
         load_controller: node.load_controller().clone(),
-        query_memory: Semaphore::new((settings.max_query_memory_mib.get() as usize) << 20),
+        query_memory: QueryMemory::new(settings.max_query_memory_mib),
         accepts_injected_faults: settings.accepts_injected_faults,
     };
     node.set_readiness_check(move || views.get_current().is_usable());
-    node.serve(create_router(Arc::new(relay))).await
+    let router = create_router(Arc::new(relay)).merge(page);
+    node.serve_with_client_limits(router, &settings.client_limits, settings.proxy.as_ref()).await
 }

@@ -15,6 +15,7 @@ use tpir_protocol::deployment::{OperatorDescriptor, split_address};
 use tpir_protocol::lookup::{MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT};
 use tpir_protocol::sealing::{KeyId, QueryContext};
 use tpir_server_runtime::{Node, RootState};
+use tpir_transport::ClientId;
 
 use crate::avoidance::Avoidance;
 use crate::link::Link;
@@ -140,6 +141,7 @@ impl Operator {
         &self,
         context: &QueryContext,
         key_id: &KeyId,
+        client: Option<ClientId>,
         rank_link: impl Fn(&Arc<Link>) -> Option<usize>,
         now: Instant,
     ) -> Result<Arc<Link>, NoReplica> {
@@ -147,7 +149,7 @@ impl Operator {
         let candidates = links.iter().filter_map(|link| {
             let (rank, state) = (rank_link(link)?, link.lock_state()?);
             let newest_version = state.get_newest_version().filter(|_| state.status.key_ids.contains(key_id))?;
-            if !state.has_credit(context.share_count) {
+            if !state.has_credit(context.share_count, client) {
                 failure = NoReplica::Overloaded;
                 return None;
             }
@@ -165,7 +167,9 @@ impl Operator {
     pub fn has_capacity(&self, share_count: u8) -> bool {
         let links = self.links.load();
         let mut states = links.iter().filter_map(|link| link.lock_state());
-        states.any(|state| !state.is_silent() && state.get_newest_version().is_some() && state.has_credit(share_count))
+        states.any(|state| {
+            !state.is_silent() && state.get_newest_version().is_some() && state.has_credit(share_count, None)
+        })
     }
 
     pub fn record_first_transmission(&self) {

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorSet};
 use tpir_protocol::encode;
 use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
@@ -19,12 +17,14 @@ use tpir_protocol::relay::{
     VIEW_PATH, get_complete_view_path,
 };
 use tpir_server_runtime::{GateFraction, LoadController, Rejection, decode_request, read_request};
-use tpir_table::{Hash, MatrixId};
+use tpir_table::{Hash, MatrixId, VerifiedManifest};
+use tpir_transport::ClientId;
 
 use crate::audit::{Sampler, sample_query};
 use crate::forwarding::{CombinedAnswer, ForwardingFailure, forward_query};
 use crate::metrics::Metrics;
 use crate::operators::Operators;
+use crate::query_limits::{QueryMemory, matches_geometry};
 use crate::view::Views;
 
 /// A shared cache may reuse a view for a second. A browser must not, since its floor may have passed that view.
@@ -40,8 +40,7 @@ pub(crate) struct Relay {
     pub sampler: Sampler,
     /// Sheds new connections when the relay's own threads or link are the bottleneck.
     pub load_controller: Arc<Mutex<LoadController>>,
-    /// One permit for each byte of `max_query_memory_mib`.
-    pub query_memory: Semaphore,
+    pub query_memory: QueryMemory,
     pub accepts_injected_faults: bool,
 }
 
@@ -75,19 +74,24 @@ async fn handle_part(State(relay): State<Arc<Relay>>, Path(hash): Path<String>) 
 async fn handle_query(
     State(relay): State<Arc<Relay>>,
     Extension(gate_fraction): Extension<GateFraction>,
-    headers: HeaderMap,
-    body: Body,
+    Extension(client): Extension<ClientId>,
+    request: Request,
 ) -> Result<Vec<u8>, Rejection> {
-    let faults = parse_injected_faults(&relay, &headers)?;
-    let body = read_request(body, MAX_RELAYED_QUERY_BYTES).await?;
+    let faults = parse_injected_faults(&relay, request.headers())?;
+    let body = read_request(request.into_body(), MAX_RELAYED_QUERY_BYTES).await?;
     let query: RelayedQuery = decode_request(&body)?;
     query.validate().map_err(|reason| (StatusCode::BAD_REQUEST, reason.into()))?;
     let received_at = Instant::now();
     relay.load_controller.lock().record_query(rand::random(), gate_fraction, Duration::ZERO, received_at);
     // The sum and its encoding are in memory together.
-    let result = match relay.query_memory.try_acquire_many(body.len() as u32 + 2 * query.answer_bytes) {
-        Ok(_permit) => Some(forward_query(&relay, &query, &faults).await),
-        Err(_) => None,
+    let memory_bytes = body.len() + 2 * query.answer_bytes as usize;
+    let result = if !has_known_geometry(&relay, &query) {
+        // Another relay may have offered the reader a new layout. The reply's view tells it what this one serves.
+        Some(Err(ForwardingFailure { is_version_refused: true, ..ForwardingFailure::default() }))
+    } else if let Some(_reservation) = relay.query_memory.reserve_bytes(client, memory_bytes) {
+        Some(forward_query(&relay, &query, Some(client).filter(|client| client.is_public()), &faults).await)
+    } else {
+        None
     };
     let outcome = match &result {
         Some(Ok(CombinedAnswer { nonces, sum })) => {
@@ -109,6 +113,13 @@ async fn handle_query(
     let view = relay.views.get_current();
     let includes_view = query.needs_view || matches!(outcome, RelayedOutcome::Failed { .. });
     Ok(encode(&RelayedReply { outcome, view: includes_view.then_some(&view.reply) }))
+}
+
+/// The relay reserves memory for the sizes that a query claims and forwards its bytes, so a signed manifest must have them.
+fn has_known_geometry(relay: &Relay, query: &RelayedQuery) -> bool {
+    let is_match =
+        |manifest: &VerifiedManifest| matches_geometry(query, manifest.matrices[query.context.matrix].geometry);
+    relay.views.get_current().recent_manifests.iter().any(is_match)
 }
 
 /// Two operators cannot make the relay shed a lookup: the reader then tries a quorum without them.

@@ -5,13 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use axum::http::StatusCode;
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
-use axum::response::{Html, IntoResponse, Response};
+use axum::response::{Html, Response};
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use tokio::net::TcpListener;
 use tower_http::services::ServeDir;
+use tpir_relay::PAGE_HEADERS;
 
 /// Calls `create_html` for each request of the page itself.
 pub async fn serve_page(
@@ -31,18 +31,8 @@ pub async fn serve_page(
         .route("/", index_route.clone())
         .route("/index.html", index_route)
         .fallback_service(ServeDir::new(asset_directory).precompressed_gzip())
-        .layer(middleware::map_response(add_headers));
+        .layer(middleware::map_response(async |response: Response| (PAGE_HEADERS, response)));
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     println!("Serving the page at http://{}/", listener.local_addr()?);
     Ok(axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await?)
-}
-
-/// The rest of the policy is in the page's `meta` element, where browsers ignore `frame-ancestors`.
-async fn add_headers(response: Response) -> impl IntoResponse {
-    let headers = [
-        (CONTENT_SECURITY_POLICY, "frame-ancestors 'none'"),
-        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (CACHE_CONTROL, "no-cache"),
-    ];
-    (headers, response)
 }

@@ -100,11 +100,14 @@ impl Fixture {
 
     /// Completes an anonymous TLS handshake and sends nothing else.
     pub async fn connect_tls(&self) -> TlsStream<tokio::net::TcpStream> {
+        self.start_tls(tokio::net::TcpStream::connect(self.config.listen).await.unwrap()).await
+    }
+
+    pub async fn start_tls(&self, socket: tokio::net::TcpStream) -> TlsStream<tokio::net::TcpStream> {
         let authority = parse_authority(self.authorities[SERVER_OPERATOR].certificate_pem()).unwrap();
         let builder = rustls::ClientConfig::builder_with_provider(get_crypto_provider());
         let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(authority);
         let connector = TlsConnector::from(Arc::new(builder.with_no_client_auth()));
-        let socket = tokio::net::TcpStream::connect(self.config.listen).await.unwrap();
         connector.connect(ANONYMOUS_SERVER_NAME.try_into().unwrap(), socket).await.unwrap()
     }
 

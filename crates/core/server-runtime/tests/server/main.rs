@@ -1,6 +1,7 @@
 //! A node and `tpir_transport`'s client, over real sockets.
 
 mod authentication;
+mod client_limits;
 mod eviction;
 mod exit;
 mod fixture;

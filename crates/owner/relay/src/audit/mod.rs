@@ -110,7 +110,7 @@ impl Sample {
             needs_view: false,
             members: vec![(operator, SealedQuery { key_id: key.get_id(), ciphertext: &ciphertext })],
         };
-        let reply = timeout(ANSWER_TIMEOUT, forward_query(&self.relay, &query, &self.faults)).await.ok()?.ok()?;
+        let reply = timeout(ANSWER_TIMEOUT, forward_query(&self.relay, &query, None, &self.faults)).await.ok()?.ok()?;
         let mut answers = Vec::from_iter(reply.sum.chunks(answer_bytes).map(Vec::from));
         for (share_index, answer) in (0..).zip(&mut answers) {
             pad_secret.remove_pad(&reply.nonces[0], share_index, answer);

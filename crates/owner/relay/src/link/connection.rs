@@ -1,5 +1,6 @@
 //! Keeps a link connected, and applies the frames that its scan server sends. The server may be a liar.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -165,10 +166,55 @@ impl LinkState {
     fn finish_query(&mut self, id: RequestId, event: QueryEvent) {
         let Some(query) = self.pending_queries.remove(&id) else { return };
         self.pending_share_count -= u32::from(query.context.share_count);
+        if let Some(Entry::Occupied(mut entry)) = query.client.map(|client| self.client_share_counts.entry(client)) {
+            *entry.get_mut() -= u32::from(query.context.share_count);
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
         if matches!(event, QueryEvent::Answer { .. }) && !query.context.is_full {
             self.latencies[query.context.matrix].record_sample(query.sent_at.elapsed());
         }
         // The receiver is gone if another replica has answered first, or if the reader has left.
         _ = query.events.send((query.tag, event));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::Semaphore;
+    use tpir_protocol::sealing::{QueryContext, SealedQuery};
+    use tpir_table::MatrixId;
+    use tpir_transport::ClientId;
+
+    use super::*;
+    use crate::link::OutgoingQuery;
+
+    #[test]
+    fn a_client_that_abandons_its_queries_leaves_half_of_the_credit_until_they_are_answered() {
+        let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(1 << 20)));
+        let (requests, _frames) = mpsc::channel(1000);
+        *link.state.lock() = Some(LinkState { credit: 64, ..LinkState::new(requests) });
+        let context = QueryContext {
+            version: 1,
+            manifest_hash: [0; 32],
+            matrix: MatrixId::Records,
+            is_full: false,
+            share_count: 1,
+        };
+        let fill_credit = |name: Option<&str>| {
+            let (client, events) = (name.map(ClientId::from_name), &mpsc::unbounded_channel().0);
+            let sealed = SealedQuery { key_id: [0; 32], ciphertext: &[] };
+            let send_query = || {
+                link.lock_state()?.has_credit(1, client).then_some(())?;
+                let query = OutgoingQuery { context, sealed, client, is_resend: false, stall: None, events, tag: 0 };
+                link.send_query(query, Instant::now())
+            };
+            std::iter::from_fn(send_query).count()
+        };
+        assert_eq!([Some("first"), Some("first"), Some("second"), None].map(fill_credit), [32, 0, 16, 16]);
+        (1..=64).for_each(|id| link.lock_state().unwrap().finish_query(id, QueryEvent::Lost));
+        assert!(link.lock_state().unwrap().client_share_counts.is_empty());
+        assert_eq!(fill_credit(Some("first")), 32);
     }
 }

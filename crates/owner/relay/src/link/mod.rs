@@ -16,6 +16,7 @@ use tpir_protocol::lookup::{MetadataReply, MetadataRequest};
 use tpir_protocol::relay_link::{LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
 use tpir_protocol::sealing::{AnnouncedKey, PadNonce, QueryContext, SealedQuery};
 use tpir_table::{MatrixId, PerMatrix};
+use tpir_transport::ClientId;
 
 use crate::avoidance::Avoidance;
 use crate::latency::LatencyEstimate;
@@ -56,6 +57,8 @@ pub(crate) struct LinkState {
     pub latencies: PerMatrix<LatencyEstimate>,
     credit: u32,
     pending_share_count: u32,
+    /// The part of `pending_share_count` that each public client holds. No entry is zero.
+    client_share_counts: HashMap<ClientId, u32>,
     missed_heartbeat_count: u32,
     avoidance: Avoidance,
     requests: mpsc::Sender<Bytes>,
@@ -68,6 +71,7 @@ pub(crate) struct LinkState {
 struct PendingQuery {
     sent_at: Instant,
     context: QueryContext,
+    client: Option<ClientId>,
     /// The delay of the reply, if the reader has injected a stall.
     stall: Option<Duration>,
     events: QueryEventSender,
@@ -78,6 +82,8 @@ struct PendingQuery {
 pub(crate) struct OutgoingQuery<'a> {
     pub context: QueryContext,
     pub sealed: SealedQuery<'a>,
+    /// Stays in the relay.
+    pub client: Option<ClientId>,
     pub is_resend: bool,
     pub stall: Option<Duration>,
     pub events: &'a QueryEventSender,
@@ -108,11 +114,16 @@ impl Link {
 
     /// Returns the time after which the query counts as late, or `None` if the link cannot take it.
     pub fn send_query(&self, query: OutgoingQuery, now: Instant) -> Option<Duration> {
-        let OutgoingQuery { context, sealed, is_resend, stall, events, tag } = query;
+        let OutgoingQuery { context, sealed, client, is_resend, stall, events, tag } = query;
         let mut state = self.lock_state()?;
         let id = self.queue_request(&mut state, |id| LinkRequest::Query { id, context, is_resend, sealed })?;
         state.pending_share_count += u32::from(context.share_count);
-        state.pending_queries.insert(id, PendingQuery { sent_at: now, context, stall, events: events.clone(), tag });
+        if let Some(client) = client {
+            *state.client_share_counts.entry(client).or_default() += u32::from(context.share_count);
+        }
+        state
+            .pending_queries
+            .insert(id, PendingQuery { sent_at: now, context, client, stall, events: events.clone(), tag });
         // A full query takes about twice the work of a mask.
         Some(state.latencies[context.matrix].compute_resend_timeout() * (1 + u32::from(context.is_full)))
     }
@@ -157,6 +168,7 @@ impl LinkState {
             latencies: PerMatrix::default(),
             credit: 0,
             pending_share_count: 0,
+            client_share_counts: HashMap::new(),
             missed_heartbeat_count: 0,
             avoidance: Avoidance::default(),
             requests,
@@ -174,8 +186,11 @@ impl LinkState {
         self.avoidance.is_active(now)
     }
 
-    pub fn has_credit(&self, share_count: u8) -> bool {
-        self.pending_share_count + u32::from(share_count) <= self.credit
+    /// `client` gets more credit only while it holds no more than would stay free. One client can thus take about half,
+    /// two a third each, and so on.
+    pub fn has_credit(&self, share_count: u8, client: Option<ClientId>) -> bool {
+        let client_share_count = client.and_then(|client| self.client_share_counts.get(&client)).unwrap_or(&0);
+        self.pending_share_count + u32::from(share_count) + client_share_count <= self.credit
     }
 
     /// Returns the newest version that the replica claims, which is unverified.

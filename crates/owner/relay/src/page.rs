@@ -1,0 +1,142 @@
+//! Serves the readers' page from memory, so that a request costs no file access and no compression.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use axum::response::Response;
+use axum::routing::get;
+use bytes::Bytes;
+use tpir_protocol::relay::hash_part;
+
+const INDEX_FILE: &str = "index.html";
+/// `tpir web export` replaces this placeholder.
+const CONFIG_PLACEHOLDER: &str = "%CONFIG%";
+const GZIP_EXTENSION: &str = "gz";
+
+/// The headers of every file of the page. The rest of the policy is in the page's `meta` element, where browsers ignore
+/// `frame-ancestors`.
+pub const PAGE_HEADERS: [(HeaderName, &str); 3] = [
+    (header::CONTENT_SECURITY_POLICY, "frame-ancestors 'none'"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::CACHE_CONTROL, "no-cache"),
+];
+
+struct PageFile {
+    plain: Representation,
+    gzip: Option<Representation>,
+}
+
+struct Representation {
+    headers: HeaderMap,
+    content: Bytes,
+}
+
+/// Returns a route for each file in `directory`, which `tpir web export` has written.
+pub(crate) fn load_page(directory: &Path) -> Result<Router> {
+    let index_html =
+        fs::read_to_string(directory.join(INDEX_FILE)).with_context(|| format!("cannot read {INDEX_FILE}"))?;
+    ensure!(
+        !index_html.contains(CONFIG_PLACEHOLDER),
+        "{INDEX_FILE} is a template, not the output of `tpir web export`"
+    );
+    let mut router = Router::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with('.') || path.extension().is_some_and(|extension| extension == GZIP_EXTENSION) {
+            continue;
+        }
+        ensure!(
+            name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte)),
+            "the file name {name:?} may have only ASCII letters, digits, `-`, `.` and `_`"
+        );
+        let file = Arc::new(PageFile::load_file(&path).with_context(|| format!("cannot read {name}"))?);
+        let route = get(async move |request: Request| file.create_response(request.headers()));
+        if name == INDEX_FILE {
+            router = router.route("/", route.clone());
+        }
+        router = router.route(&format!("/{name}"), route);
+    }
+    Ok(router)
+}
+
+impl PageFile {
+    fn load_file(path: &Path) -> Result<Self> {
+        let mut headers =
+            HeaderMap::from_iter(PAGE_HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        headers.insert(header::CONTENT_TYPE, mime_guess::from_path(path).first_or_octet_stream().as_ref().parse()?);
+        headers.insert(header::VARY, header::ACCEPT_ENCODING.into());
+        let plain = Representation::load_file(path, headers.clone())?;
+        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        let gzip_path = path.with_added_extension(GZIP_EXTENSION);
+        Ok(Self {
+            plain,
+            gzip: gzip_path.exists().then(|| Representation::load_file(&gzip_path, headers)).transpose()?,
+        })
+    }
+
+    fn create_response(&self, request_headers: &HeaderMap) -> Response {
+        let gzip = self.gzip.as_ref().filter(|_| accepts_gzip(request_headers));
+        let Representation { headers, content } = gzip.unwrap_or(&self.plain);
+        let is_unchanged = iterate_list_items(request_headers, header::IF_NONE_MATCH)
+            .any(|tag| tag.trim_start_matches("W/") == headers[header::ETAG]);
+        let mut response = Response::new(if is_unchanged { Body::empty() } else { content.clone().into() });
+        *response.status_mut() = if is_unchanged { StatusCode::NOT_MODIFIED } else { StatusCode::OK };
+        *response.headers_mut() = headers.clone();
+        // The page checks announcements against this time, and the server adds no `Date` over HTTP/2.
+        let date = httpdate::fmt_http_date(SystemTime::now()).try_into().expect("a date is ASCII");
+        response.headers_mut().insert(header::DATE, date);
+        response
+    }
+}
+
+impl Representation {
+    /// The entity tag depends only on the content, so all relays behind one name agree on it.
+    fn load_file(path: &Path, mut headers: HeaderMap) -> Result<Self> {
+        let content = Bytes::from(fs::read(path)?);
+        headers.insert(header::ETAG, format!("\"{}\"", hex::encode(&hash_part(&content)[..16])).parse()?);
+        headers.insert(header::CONTENT_LENGTH, content.len().into());
+        Ok(Self { headers, content })
+    }
+}
+
+fn accepts_gzip(headers: &HeaderMap) -> bool {
+    iterate_list_items(headers, header::ACCEPT_ENCODING).any(|item| {
+        let (coding, weight) = item.split_once(';').unwrap_or((item, ""));
+        let is_refused = weight.split_once('=').is_some_and(|(_, weight)| weight.parse() == Ok(0.0));
+        coding.trim_end().eq_ignore_ascii_case("gzip") && !is_refused
+    })
+}
+
+fn iterate_list_items(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
+    headers
+        .get_all(name)
+        .into_iter()
+        .filter_map(|line| line.to_str().ok())
+        .flat_map(|line| line.split(','))
+        .map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_that_is_not_an_exported_page_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_error = || format!("{:#}", load_page(directory.path()).unwrap_err());
+        assert!(load_error().starts_with("cannot read index.html"));
+        fs::write(directory.path().join(INDEX_FILE), "<body data-config=\"%CONFIG%\">").unwrap();
+        assert!(load_error().contains("is a template"));
+        fs::write(directory.path().join(INDEX_FILE), "<body>").unwrap();
+        fs::write(directory.path().join("{name}"), "").unwrap();
+        assert!(load_error().contains("may have only"));
+    }
+}
