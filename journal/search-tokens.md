@@ -85,6 +85,27 @@ These searches listed the first title first by a guess. The second title now has
 Preferring the number beside the same word would restore them, but would also list `保存70度` before an exact `保存温度-70度`. For F743,
 `I am a rhesus negative mother` lists the guide for group A first, as approximate. F978's term stays approximate, because it has a detached sign.
 
+## What an independent test found
+
+"Has every typed token" was too weak a rule. `type 2 diabetes` listed "Type 1 diabetes in children under 2" before "Type-2 diabetes guide", and
+`er positive her2 negative` listed the opposite subtype, both as exact. Release 0.3.1 had the right order. The wrong guess was that the cost in
+the table above was confined to Chinese.
+
+`labels.rs` now gives each number, "positive" and "negative" the word that it qualifies. A title that gives the typed word another qualifier
+is not exact, and follows those that have the typed one. That restores F702's name and F890 without listing `保存70度` early, because it
+compares only titles that have a rival number.
+
+| Tried | Result |
+|---|---|
+| Require the typed word before the number | Not built: `paracetamol 500` would be approximate for "Paracetamol tablets 500 mg". |
+| Grade such a title as lacking the number | `omega 500` listed "Omega-3 1 500 mg" before "Omega-3 500 mg". It needed a grade of its own. |
+| One character as the qualified word in Chinese | The `分` of `20分` passed for that of `评分`. It is now two. |
+| A joined dash and a spaced one as different signs, for F708 | `Freezer-70 C` listed "Freezer 70 C" first. The difference now only orders equal matches. |
+
+"Omega-3 500 mg" and "U-100 500 units" have the same shape, so `omega 500` is now flagged approximate, and its test expects that. Symbols,
+every script's digits, mixed fractions and more negations were added to the closed lists. The development and tuning scores stayed at 76 and 150.
+F741 and F743 are open again.
+
 ## Old test → new test
 
 Paths are in `crates/core/search/tests`. A test that is not listed is unchanged. "Flag" means that the term and the expected first hit are

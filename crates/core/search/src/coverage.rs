@@ -15,9 +15,11 @@ pub(crate) struct Coverage {
     pub literal_words: u16,
     /// The record has only a correction, a guessed stem, another sign or another number.
     pub substituted_words: u16,
+    /// The title or a keyword has the word only as a qualifier of another word.
+    pub misplaced_words: u16,
     /// The stop words and detached signs of the term that have a meaning in the title, as "im" has in "Adrenaline IM".
     pub designation_count: u8,
-    /// Whether the title has some word only joined, split or respelled.
+    /// Whether the title has some word only joined, split, respelled or misplaced.
     pub has_joined_word: bool,
 }
 
@@ -46,6 +48,10 @@ impl Coverage {
             other.resembled_words != 0 && contains_all(self.whole_words, other.whole_words | other.resembled_words);
         let has_designation =
             self.designation_count > other.designation_count && contains_all(self.whole_words, other.literal_words);
-        contains_all(self.literal_words, other.literal_words) && (has_substituted || has_resembled || has_designation)
+        let has_misplaced = self.misplaced_words != other.misplaced_words
+            && contains_all(other.misplaced_words, self.misplaced_words)
+            && contains_all(self.whole_words, other.whole_words);
+        contains_all(self.literal_words, other.literal_words)
+            && (has_substituted || has_resembled || has_designation || has_misplaced)
     }
 }

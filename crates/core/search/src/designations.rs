@@ -24,15 +24,23 @@ fn have_same_text(token: Option<&Token>, other: Option<&Token>) -> bool {
     token.zip(other).is_some_and(|(token, other)| token.text == other.text)
 }
 
-/// Counts, up to three, the stop words and detached signs of `typed` that have a meaning in `title`.
+/// Counts, up to three, the stop words, detached signs and dashes of `typed` that have a meaning in `title`.
 pub(crate) fn count_designations(typed: &[Token], title: &[Token]) -> u8 {
     let is_designated = |&context: &Context| {
         let is_stop_word = is_stop_word(&context.token.text);
+        if context.token.leading_sign == Some('-') {
+            return title.iter().any(|other| has_same_dash(context.token, other));
+        }
         (is_stop_word || context.token.detached_sign.is_some())
             && list_contexts(title)
                 .any(|other| has_same_sign(context, other) || (is_stop_word && has_same_name(context, other)))
     };
     list_contexts(typed).take(MAX_COMPARED_TOKEN_COUNT).filter(is_designated).take(3).count() as u8
+}
+
+/// A dash that joins a number to a word may be a hyphen, whereas one after a space is a minus sign.
+fn has_same_dash(token: &Token, other: &Token) -> bool {
+    token.text == other.text && token.has_same_signs(other) && token.follows_hyphen == other.follows_hyphen
 }
 
 /// Returns whether `title` has a stop word as an acronym, or as a capital letter beside the same word: "hepatitis a".

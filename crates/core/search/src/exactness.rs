@@ -43,7 +43,7 @@ pub(crate) fn is_exact_match(typed: &[Token], texts: &[&str]) -> bool {
     (0..typed.len()).all(|index| texts.iter().any(|tokens| has_token(index, tokens)))
 }
 
-/// Compares the signs, units, negations and preceding numbers.
+/// Compares the signs, symbols, units, negations, neighbouring numbers and qualified words.
 fn has_same_context(token: &Token, other: &Token) -> bool {
     let has_other_context = if token.is_number() {
         token.detached_sign != other.detached_sign
@@ -52,7 +52,11 @@ fn has_same_context(token: &Token, other: &Token) -> bool {
     } else {
         token.detached_sign.is_some() && token.detached_sign != other.detached_sign
     };
-    !has_other_context && token.is_negated == other.is_negated && token.has_same_signs(other)
+    !has_other_context
+        && token.fraction == other.fraction
+        && !token.label.conflicts_with(&other.label)
+        && token.is_negated == other.is_negated
+        && token.has_same_signs(other)
 }
 
 fn has_same_word((token, stem): &StemmedToken, (other, other_stem): &StemmedToken) -> bool {

@@ -15,6 +15,7 @@ mod entry_codec;
 mod error;
 mod exactness;
 mod inner_words;
+mod labels;
 mod list;
 mod matching;
 mod notation;

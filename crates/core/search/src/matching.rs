@@ -20,6 +20,8 @@ pub(crate) enum Grade {
     /// It lacks the word, or needs a correction or a guessed stem.
     #[default]
     Approximate,
+    /// It has the number, or "positive" or "negative", but [for another word](crate::labels).
+    Misplaced,
     /// It has the same digits in the same order with other separators, the other numeral, or a sign on one side only.
     Respelled,
     /// The word starts a longer one, is inside one, is joined or split, shares only its stem, or is only in the text.
@@ -38,6 +40,9 @@ pub(crate) fn are_equal(typed: &[Token], title: &[Token]) -> bool {
 pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
     let sign_grade = match (token.get_sign(), other.get_sign()) {
         _ if token.has_same_signs(other) => Grade::Whole,
+        _ if token.symbols != other.symbols && !token.symbols.is_empty() && !other.symbols.is_empty() => {
+            Grade::Contradicted
+        }
         (Some(sign), Some(other_sign)) if sign != other_sign => Grade::Contradicted,
         (Some(_), Some(_)) => Grade::Respelled,
         (Some(sign), None) if other.named_sign.is_some() => grade_possible_sign(sign, other.named_sign),
@@ -49,7 +54,7 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
             None => grade_possible_sign(sign, token.later_sign).min(Grade::Partial),
             possible_sign => grade_possible_sign(sign, possible_sign),
         },
-        (None, None) => Grade::Whole,
+        (None, None) => Grade::Respelled,
     };
     let [symbol, other_symbol] = [token, other].map(|token| token.unit.split('/').next());
     let unit_grade = match () {
@@ -102,6 +107,8 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     }
     let (quality, grade) = if token.text == other.text {
         match token.has_other_sequence(other) {
+            _ if token.fraction != other.fraction => (PREFIX_QUALITY, Grade::Approximate),
+            false if token.label.conflicts_with(&other.label) => (PREFIX_QUALITY, Grade::Misplaced),
             false => (1.0, Grade::Whole),
             true => (PREFIX_QUALITY, if token.continues_numbers { Grade::Approximate } else { Grade::Respelled }),
         }

@@ -2,8 +2,15 @@
 
 use crate::text::decompose_text;
 
-/// The digits zero of the Arabic, Persian, Devanagari, Bengali and Thai scripts.
-const ZERO_DIGITS: [char; 5] = ['\u{660}', '\u{6F0}', '\u{966}', '\u{9E6}', '\u{E50}'];
+/// The digit zero of each script in Unicode 14.0, apart from those that decompose to ASCII. The other nine follow it.
+#[rustfmt::skip]
+const ZERO_DIGITS: [u32; 58] = [
+    0x660, 0x6F0, 0x7C0, 0x966, 0x9E6, 0xA66, 0xAE6, 0xB66, 0xBE6, 0xC66, 0xCE6, 0xD66, 0xDE6,
+    0xE50, 0xED0, 0xF20, 0x1040, 0x1090, 0x17E0, 0x1810, 0x1946, 0x19D0, 0x1A80, 0x1A90, 0x1B50, 0x1BB0,
+    0x1C40, 0x1C50, 0xA620, 0xA8D0, 0xA900, 0xA9D0, 0xA9F0, 0xAA50, 0xABF0, 0x104A0, 0x10D30, 0x11066, 0x110F0,
+    0x11136, 0x111D0, 0x112F0, 0x11450, 0x114D0, 0x11650, 0x116C0, 0x11730, 0x118E0, 0x11950, 0x11C50, 0x11D50, 0x11DA0,
+    0x16A60, 0x16AC0, 0x16B50, 0x1E140, 0x1E2F0, 0x1E950,
+];
 
 /// The unit symbols that belong to the number before them, with or without a space.
 #[rustfmt::skip]
@@ -27,6 +34,10 @@ pub(crate) fn normalize_characters(text: &str) -> String {
     let mut normalized = String::with_capacity(text.len());
     let append_characters = |text: &str, normalized: &mut String| {
         for character in text.chars() {
+            let character = normalize_character(character).filter(|&digit| is_digit(digit)).unwrap_or(character);
+            if is_digit(character) {
+                replace_minus_substitute(normalized);
+            }
             // Decomposition alone would turn `1½` into `11/2`, and `10⁶` into `106`.
             match character {
                 _ if !normalized.ends_with(is_digit) => {}
@@ -43,22 +54,38 @@ pub(crate) fn normalize_characters(text: &str) -> String {
         normalized.clear();
         append_characters(&decomposed, &mut normalized);
     }
-    normalized
+    if normalized.contains("+/-") { normalized.replace("+/-", "±") } else { normalized }
+}
+
+/// Takes the text before a digit. Unless it follows a word, a long dash or a soft hyphen there is read as a minus sign.
+fn replace_minus_substitute(text: &mut String) {
+    let before_dash = text.strip_suffix(['\u{AD}', '\u{2014}', '\u{2015}']);
+    if let Some(byte_count) = before_dash.filter(|before| !before.ends_with(char::is_alphanumeric)).map(str::len) {
+        text.replace_range(byte_count.., "-");
+    }
+}
+
+/// Returns whether `character` is an arrow, a mathematical operator or another symbol of those blocks, or the stroke of `≠`.
+pub(crate) fn is_symbol(character: char) -> bool {
+    matches!(character, '\u{338}' | '\u{2190}'..='\u{2BFF}')
 }
 
 fn normalize_character(character: char) -> Option<char> {
     Some(match character {
         '`' | '\u{B4}' | '\u{2BC}' | '\u{2018}' | '\u{2019}' | '\u{201B}' | '\u{2032}' => '\'',
         _ if character.is_ascii() => character,
-        '\u{2010}'..='\u{2013}' | '\u{2212}' => '-',
+        '\u{2010}'..='\u{2013}' | '\u{2212}' | '\u{2796}' => '-',
+        '\u{2795}' => '+',
+        '\u{2266}' | '\u{2A7D}' => '≤',
+        '\u{2267}' | '\u{2A7E}' => '≥',
         '\u{66B}' => '.',
         '\u{60C}' | '\u{66C}' => ',',
         '\u{2044}' | '\u{2215}' => '/',
         '\u{2236}' => ':',
         '\u{61C}' | '\u{200E}' | '\u{200F}' | '\u{202A}'..='\u{202E}' | '\u{2066}'..='\u{2069}' => return None,
         _ => {
-            let mut digits = ZERO_DIGITS.iter().map(|&zero| (character as u32).wrapping_sub(zero as u32));
-            digits.find_map(|digit| char::from_digit(digit, 10)).unwrap_or(character)
+            let zero = ZERO_DIGITS[..ZERO_DIGITS.partition_point(|&zero| zero <= character as u32)].last();
+            zero.and_then(|zero| char::from_digit(character as u32 - zero, 10)).unwrap_or(character)
         }
     })
 }

@@ -107,6 +107,10 @@ impl WordMatch {
         self.grade.max(self.list_grade)
     }
 
+    fn is_respelled_or_misplaced(&self) -> bool {
+        matches!(self.grade, Grade::Respelled | Grade::Misplaced)
+    }
+
     fn add_grade(&mut self, grade: Grade) {
         self.is_contradicted |= grade == Grade::Contradicted;
         self.grade = self.grade.max(grade);
@@ -341,7 +345,7 @@ impl Matcher<'_> {
             let quality = choice.quality * get_text_quality(text_strength);
             for query_index in choice.word_indexes.clone() {
                 let (token, word_match) = (&self.query.words[query_index].token, &mut self.query_matches[query_index]);
-                if word_match.is_contradicted || word_match.grade == Grade::Respelled {
+                if word_match.is_contradicted || word_match.is_respelled_or_misplaced() {
                     continue;
                 }
                 word_match.text_quality = word_match.text_quality.max(quality);
@@ -378,13 +382,14 @@ impl Matcher<'_> {
         Coverage {
             designation_count: 0,
             has_joined_word: self
-                .collect_words(|_, word_match| word_match.is_joined || word_match.grade == Grade::Respelled)
+                .collect_words(|_, word_match| word_match.is_joined || word_match.is_respelled_or_misplaced())
                 & !whole_words
                 != 0,
             whole_words,
             entry_words: whole_words | self.collect_words(|_, word_match| word_match.grade > Grade::Approximate),
             resembled_words: similar_words & !whole_words,
             literal_words,
+            misplaced_words: self.collect_words(|_, word_match| word_match.grade == Grade::Misplaced),
             substituted_words: (similar_words | text_words) & !literal_words,
         }
     }

@@ -4,14 +4,23 @@
 use std::ops::Range;
 
 use crate::boundaries::{is_hyphenated, is_unspaced_script, list_word_spans};
+use crate::labels::{Label, assign_labels};
 use crate::notation::{
-    format_roman_numeral, is_digit, join_digit_groups, normalize_characters, normalize_decimal, parse_roman_numeral,
-    parse_unit,
+    format_roman_numeral, is_digit, is_symbol, join_digit_groups, normalize_characters, normalize_decimal,
+    parse_roman_numeral, parse_unit,
 };
 use crate::text::{fold_word, is_stop_word, split_words};
 
-/// Each negates the next word that is no stop word.
-const NEGATIONS: [&str; 9] = ["cannot", "cant", "doesnt", "dont", "no", "non", "not", "without", "wont"];
+/// Each of these folded words negates the next word that is no stop word, as does every contraction with "n't".
+#[rustfmt::skip]
+const NEGATIONS: [&str; 46] = [
+    "arent", "cannot", "cant", "couldnt", "didnt", "doesnt", "dont", "hasnt", "havent", "isnt", "mustnt", "neither",
+    "never", "no", "non", "nor", "not", "shouldnt", "wasnt", "without", "wont", "wouldnt",
+    // Romance languages and German.
+    "kein", "keine", "nao", "nicht", "nunca", "ohne", "sans", "sem", "senza", "sin",
+    // Russian, Arabic, Hebrew, Chinese and Japanese.
+    "без", "не", "بدون", "غير", "لا", "ليس", "לא", "ללא", "不", "无", "未", "無", "没", "非",
+];
 
 /// An elided word of up to this many bytes counts as a stop word: the "dell" of "dell'ictus".
 const MAX_ELIDED_STOP_WORD_BYTES: usize = 4;
@@ -26,7 +35,9 @@ pub(crate) struct Token {
     pub signed_span: Range<usize>,
     /// The `+`, `-`, `±` or comparison that is attached before a number.
     pub leading_sign: Option<char>,
-    /// The `+` and `-` that are attached after it.
+    /// Whether `leading_sign` also joins it to a word, so that it may be a hyphen: "Type-2". It orders hits only.
+    pub follows_hyphen: bool,
+    /// The `+`, `-` and `±` that are attached after it.
     pub trailing_sign: String,
     /// A `+` or `-` that a space separates from it: before a number, or else after a word. It may be punctuation.
     pub detached_sign: Option<char>,
@@ -42,6 +53,11 @@ pub(crate) struct Token {
     pub continues_numbers: bool,
     /// Whether it is one of three or more such numbers. Unlike two, they cannot be one number with a stray space.
     pub is_list_item: bool,
+    /// The `text` of the proper fraction that follows this number after a space: the `1/2` of "1 1/2".
+    pub fraction: Option<String>,
+    pub label: Label,
+    /// The arrows and other symbols between this token and its neighbours.
+    pub symbols: String,
     /// `text` after the elided word before it, as the index has it too: `dalzheimer`.
     pub unelided_text: Option<String>,
     pub is_negated: bool,
@@ -74,8 +90,11 @@ impl Token {
         self.leading_sign.or(self.trailing_sign.chars().next())
     }
 
+    /// `self` is the typed token. A word that was typed without symbols may have any.
     pub fn has_same_signs(&self, other: &Self) -> bool {
-        self.leading_sign == other.leading_sign && self.trailing_sign == other.trailing_sign
+        self.leading_sign == other.leading_sign
+            && self.trailing_sign == other.trailing_sign
+            && (self.symbols == other.symbols || self.symbols.is_empty() && !self.is_number())
     }
 
     /// Returns whether this typed number continues a sequence that `other` is not in, or `other` may be the end of a number.
@@ -152,13 +171,20 @@ pub(crate) fn split_normalized_tokens(text: &str) -> Vec<Token> {
         }
         let starts_clause = text[previous_end..token.signed_span.start].contains(['.', ',', ';', ':', '?', '!', '\n']);
         token.is_negated = is_negated && !starts_clause;
-        is_negated = NEGATIONS.contains(&&*token.text) || (token.is_negated && token.is_stop_word);
+        let is_negation = NEGATIONS.contains(&&*token.text) || text[token.span.clone()].ends_with("n't");
+        is_negated = is_negation || (token.is_negated && token.is_stop_word);
         tokens.push(token);
     }
     for numbers in tokens.chunk_by_mut(|_, next| next.continues_numbers).filter(|numbers| numbers.len() > 2) {
         numbers.iter_mut().for_each(|number| number.is_list_item = true);
     }
     for index in 0..tokens.len() {
+        if !text.is_ascii() {
+            let start = index.checked_sub(1).map_or(0, |previous| tokens[previous].signed_span.end);
+            let end = tokens.get(index + 1).map_or(text.len(), |next| next.signed_span.start);
+            let gaps = [&text[start..tokens[index].signed_span.start], &text[tokens[index].signed_span.end..end]];
+            tokens[index].symbols = gaps.iter().flat_map(|gap| gap.matches(is_symbol)).collect();
+        }
         if tokens[index].is_number() {
             tokens[index].unit = read_unit(text, &tokens[index..]);
         } else {
@@ -168,6 +194,7 @@ pub(crate) fn split_normalized_tokens(text: &str) -> Vec<Token> {
             (tokens[index].named_sign, tokens[index].later_sign) = (named_sign, later_sign);
         }
     }
+    assign_labels(text, &mut tokens);
     tokens
 }
 
@@ -198,6 +225,7 @@ fn create_token(text: &str, span: Range<usize>, previous_end: usize) -> Token {
         let (sign, offset) = find_leading_sign(preceding).unzip();
         token.text = normalize_decimal(token.text);
         token.leading_sign = sign;
+        token.follows_hyphen = sign == Some('-') && is_hyphenated(text, &token.span);
         token.signed_span.start = offset.map_or(token.span.start, |offset| previous_end + offset);
         token.detached_sign = preceding.trim_end().chars().next_back().filter(|&last| sign.is_none() && is_sign(last));
     }
@@ -249,7 +277,7 @@ fn find_trailing_sign<'a>(word: &str, following: &'a str) -> Option<(&'a str, us
         }
         _ => {}
     }
-    let remainder = following.trim_start_matches(is_sign);
+    let remainder = following.trim_start_matches(|character| is_sign(character) || character == '±');
     let sign = &following[..following.len() - remainder.len()];
     let next = remainder.trim_start_matches(['.', ',']).chars().next().filter(|&next| is_digit(next));
     let next = next.or(remainder.chars().next()).unwrap_or(' ');
@@ -263,6 +291,9 @@ fn link_tokens(text: &str, previous: &mut Token, token: &mut Token) {
     if previous.is_number() && token.is_number() {
         let follows_name = separator == " " && is_hyphenated(text, &previous.span);
         token.continues_numbers = !follows_name && !separator.contains(['\n', '%', '°', '(', ')']);
+        let is_proper_fraction =
+            matches!(token.text.as_bytes(), [numerator, b'/', denominator] if numerator < denominator);
+        previous.fraction = (separator == " " && is_proper_fraction).then(|| token.text.clone());
     } else if separator == "'" && !token.is_number() {
         token.unelided_text = Some([previous.unelided_text.as_ref().unwrap_or(&previous.text), &*token.text].concat());
         previous.is_stop_word |= previous.text.len() <= MAX_ELIDED_STOP_WORD_BYTES && !previous.is_literal();

@@ -26,7 +26,7 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 59] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 58] = [
     ("warfarin 2\u{60C}5 mg", "Warfarin 2.5 mg", "Warfarin 5 mg"),
     ("warfarin 5 mg", "Warfarin 5 mg", "Warfarin 0\u{60C}5 mg"),
     ("plasma B -ve", "Plasma B-", "Plasma B+"),
@@ -74,7 +74,6 @@ const DIFFERENT_TITLES: [(&str, &str, &str); 59] = [
     ("interferon 106", "Interferon 106", "Interferon 10⁶"),
     ("adrenaline 1:1000", "Adrenaline 1:1000", "Adrenaline 1:10000"),
     ("morphine 5 mg", "Morphine 5 mg", "Morphine 10 mg/5 ml"),
-    ("omega 500", "Omega-3 500 mg", "Omega-3 1 500 mg"),
     ("vitamin b1", "Vitamin B1", "Vitamin B12"),
     ("storage 20", "Storage at 20", "Storage at -20"),
     ("storage -20", "Storage at −20", "Storage at 20"),
@@ -89,7 +88,8 @@ const DIFFERENT_TITLES: [(&str, &str, &str); 59] = [
 ];
 
 /// The same, where the first title has the term only in another notation, so that it is approximate too.
-const RESPELLED_TITLES: [(&str, &str, &str); 34] = [
+const RESPELLED_TITLES: [(&str, &str, &str); 35] = [
+    ("omega 500", "Omega-3 500 mg", "Omega-3 1 500 mg"),
     ("adrenaline 1/10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
     ("adrenaline 1\u{2236}10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
     ("mother rh negative", "Mother Rh -ve", "Mother Rh +ve"),

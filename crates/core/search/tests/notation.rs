@@ -2,19 +2,8 @@
 
 mod common;
 
-use common::{MemoryIndex, create_indexes, create_record, create_titled_records};
+use common::{MemoryIndex, assert_first_hits, create_indexes, create_record, create_titled_records};
 use tpir_search::PhraseRules;
-
-/// Each case is a term, the expected first hit, and the expected `is_approximate`.
-fn assert_first_hits(titles: &[&str], cases: &[(&str, &str, bool)]) {
-    for (index_number, index) in create_indexes(&create_titled_records(titles)).iter().enumerate() {
-        for &(term, expected_title, is_approximate) in cases {
-            let results = index.run_search(term);
-            let actual = (results.hits.first().map(|hit| &*hit.title), results.is_approximate);
-            assert_eq!(actual, (Some(expected_title), is_approximate), "term {term:?}, index {index_number}");
-        }
-    }
-}
 
 #[test]
 fn titles_that_differ_only_in_symbols_are_their_own_first_hits() {

@@ -134,3 +134,14 @@ pub fn create_indexes(records: &[Record]) -> [MemoryIndex; 2] {
     grown.insert_records(records);
     [MemoryIndex::build(records), grown]
 }
+
+/// Each case is a term, the expected first hit, and the expected `is_approximate`.
+pub fn assert_first_hits(titles: &[&str], cases: &[(&str, &str, bool)]) {
+    for (index_number, index) in create_indexes(&create_titled_records(titles)).iter().enumerate() {
+        for &(term, expected_title, is_approximate) in cases {
+            let results = index.run_search(term);
+            let actual = (results.hits.first().map(|hit| &*hit.title), results.is_approximate);
+            assert_eq!(actual, (Some(expected_title), is_approximate), "term {term:?}, index {index_number}");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Titles that have every typed word, and yet name another dose, type or sign.
+
+mod common;
+
+use common::assert_first_hits;
+
+#[test]
+fn title_that_gives_the_typed_word_another_number_or_sign_is_neither_first_nor_exact() {
+    for (term, title, rival, is_approximate) in [
+        ("insulin u 500", "Insulin U-500 dosing", "Insulin U-100 500 units", true),
+        ("type 2 diabetes", "Type-2 diabetes guide", "Type 1 diabetes in children under 2", true),
+        ("type-1 diabetes", "Type 1 diabetes guide", "Type-2 diabetes and GLP-1", true),
+        ("hsv 2", "HSV-2 infection", "HSV-1 in children under 2", true),
+        ("vitamin b 12", "Vitamin B-12 deficiency", "Vitamin B-6 under 12 years", true),
+        ("humalog mix 25", "Humalog Mix-25", "Humalog Mix-50 25 units", true),
+        ("vitamin b6 100", "Vitamin B-6 100 mg", "Vitamin B6 50 mg 100 tablets", true),
+        ("白介素6检测", "白介素-6检测的意义", "白介素-2检测 6岁儿童", true),
+        ("Ct值35", "核酸Ct值-35的意义", "核酸Ct值30 隔离35天", true),
+        ("CAT评分10", "CAT评分-10分", "CAT评分20分 10个问题", true),
+        (
+            "er positive her2 negative",
+            "ER positive HER2 negative breast cancer treatment",
+            "ER negative HER2 positive",
+            false,
+        ),
+        ("rh positive mother", "Care of the Rh positive mother in labour", "Rh negative mother, positive baby", false),
+        (
+            "amlodipine 5 mg benazepril 10 mg",
+            "Amlodipine 5 mg and benazepril 10 mg capsules",
+            "Amlodipine 10 mg benazepril 5 mg",
+            false,
+        ),
+        ("warfarin 1 tablet", "Warfarin 1 tablet each evening with food", "Warfarin 1 1/2 tablet", false),
+        ("warfarin 1 tablet", "Warfarin 1 tablet each evening with food", "Warfarin 1 ½ tablet", false),
+    ] {
+        assert_first_hits(&[title, rival], &[(term, title, is_approximate)]);
+        assert_first_hits(&[rival], &[(term, rival, true)]);
+    }
+}
+
+#[test]
+fn number_is_exact_in_a_list_after_other_words_or_before_the_typed_word() {
+    for (term, title) in [
+        ("type 2 diabetes", "Diabetes of type 1 and 2"),
+        ("amlodipine 10 mg", "Amlodipine 5 mg or 10 mg"),
+        ("amlodipine 10 mg", "Amlodipine 5 mg, 10 mg"),
+        ("paracetamol 500", "Paracetamol tablets 500 mg"),
+        ("paracetamol 6 years", "Paracetamol 250 mg age 6 years"),
+        ("warfarin 1 1/2 tablet", "Warfarin 1 ½ tablet daily"),
+    ] {
+        assert_first_hits(&[title], &[(term, title, false)]);
+    }
+}
+
+#[test]
+fn symbols_and_digits_of_every_script_keep_their_signs_and_decimals() {
+    for (term, title, rival) in [
+        ("dose ≧12", "Dose ≥12 in adults", "Dose ≦12"),
+        ("dose ⩾12", "Dose >=12 in adults", "Dose ⩽12"),
+        ("dose 12", "Dose 12 in adults", "Dose ≠12"),
+        ("serum ↑ potassium", "Serum ↑ potassium in adults", "Serum ↓ potassium"),
+        ("group o➖", "Group O- in adults", "Group O➕"),
+        ("result hiv+", "Result HIV+ in adults", "Result HIV+/-"),
+        ("store —20", "Store -20 in a freezer", "Store 20"),
+        ("store 20", "Store 20 in a cupboard", "Store —20"),
+        ("store 20", "Store 20 in a cupboard", "Store \u{AD}20"),
+        ("dose ၅", "Dose ၅ in adults", "Dose ၂.၅"),
+        ("store ၂၀", "Store 20 in a cupboard", "Store -၂၀"),
+        ("dose ૫", "Dose ૫ in adults", "Dose ૦.૫"),
+        ("dose ௫", "Dose 5 in adults", "Dose ௨.௫"),
+    ] {
+        assert_first_hits(&[title, rival], &[(term, title, false)]);
+        assert_first_hits(&[rival], &[(term, rival, true)]);
+    }
+}
+
+#[test]
+fn negated_word_is_exact_only_for_a_negated_term() {
+    for (term, title) in [
+        ("daisy pregnant", "Daisy isn't pregnant"),
+        ("xray pregnant", "Xray if you aren’t pregnant"),
+        ("who breastfeed", "Who oughtn't to breastfeed"),
+        ("children aspirin", "Children: never aspirin"),
+        ("jarabe azucar", "Jarabe sin azúcar"),
+        ("剂量 孕妇", "剂量 非孕妇"),
+    ] {
+        assert_first_hits(&[title], &[(term, title, true), (title, title, false)]);
+    }
+}
+
+#[test]
+fn dash_after_a_space_and_dash_after_a_word_each_prefer_their_own_title() {
+    let [hyphen, minus] = ["אחסון ב-25", "אחסון ב -25"];
+    for (term, rival) in [(hyphen, minus), (minus, hyphen)] {
+        let title = format!("{term} מעלות לפני השימוש");
+        assert_first_hits(&[&title, rival], &[(term, &title, false)]);
+    }
+}
+
+/// These are known issues. A dash before a number is a sign, and a letter before "rhesus" has two readings.
+#[test]
+fn title_with_every_typed_token_precedes_the_intended_one() {
+    for (term, intended, first, is_approximate) in [
+        ("布洛芬-200mg", "布洛芬200mg", "布洛芬伪麻黄碱-200mg", false),
+        ("布洛芬 6个月~2岁", "布洛芬 6个月-2岁", "布洛芬 2岁6个月以上 注意事项", false),
+        (
+            "I am a rhesus negative mother",
+            "Rhesus negative mother: anti-D injections",
+            "Mother with blood group A rhesus negative",
+            true,
+        ),
+    ] {
+        assert_first_hits(&[intended, first], &[(term, first, is_approximate)]);
+    }
+}
