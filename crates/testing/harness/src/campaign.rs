@@ -14,7 +14,7 @@ use tpir_bench::check::Verdict;
 use tpir_bench::load::options::parse_seconds;
 use tpir_bench::report::Percentiles;
 
-use crate::cluster::{ClusterArguments, QueryCounts};
+use crate::cluster::{ClusterArguments, QueryCounts, RELAY_COUNT};
 use crate::evaluation::{RunResult, sum_verdicts};
 use crate::fault::Fault;
 use crate::run::{Executables, run_schedule};
@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Run exactly these scenarios, in order, instead of a random sequence
     #[arg(long, value_delimiter = ',', conflicts_with = "duration")]
     scenarios: Vec<Scenario>,
+    /// Make the readers go through two relays. Skips the schedules that start from an earlier release
+    #[arg(long)]
+    relayed: bool,
     /// Lookups per second in each schedule
     #[arg(long, value_name = "N", default_value_t = 1200, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -63,6 +66,10 @@ pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
     let (mut tasks, mut fault_counts) = (JoinSet::new(), BTreeMap::<_, usize>::new());
     for seed in arguments.seeds.iter().cloned().flatten() {
         let schedule = Schedule::generate(seed.into(), arguments.duration, &arguments.scenarios);
+        if arguments.relayed && schedule.episodes.iter().any(|episode| episode.scenario.needs_old_release()) {
+            println!("seed {seed} skipped: it starts from a release without relays");
+            continue;
+        }
         schedule.iterate_faults().for_each(|fault| *fault_counts.entry(fault.get_kind()).or_default() += 1);
         let (arguments, permit) = (arguments.clone(), permits.clone().acquire_owned().await?);
         tasks.spawn(async move {
@@ -93,7 +100,8 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
     let result = async {
         let first_executable = &choose_first_executable(schedule, arguments)?;
         let executables = Executables { first: first_executable, current: &executable };
-        run_schedule(schedule, executables, directory.path(), arguments.rate.into(), arguments.keep).await
+        let relay_count = if arguments.relayed { RELAY_COUNT } else { 0 };
+        run_schedule(schedule, executables, directory.path(), arguments.rate.into(), relay_count, arguments.keep).await
     };
     let result = result.await;
     let has_passed = result.as_ref().is_ok_and(RunResult::has_passed);
@@ -141,9 +149,10 @@ fn print_totals(results: &[RunResult]) {
         results.iter().map(|result| result.refused_count).sum::<usize>(),
         results.iter().map(|result| result.late_decoding_count).sum::<usize>()
     );
-    let QueryCounts { quorum, resent, full, repeated } =
+    let QueryCounts { quorum, resent, full, sealed, opened, repeated } =
         results.iter().fold(QueryCounts::default(), |total, result| total + result.query_counts);
-    println!("{quorum} masks, {resent} resends and {full} full shares sent; {repeated} reused randomness");
+    println!("{quorum} masks, {resent} resends and {full} full shares sent directly");
+    println!("{sealed} sealed queries sent, and {opened} of their shares opened; {repeated} shares reused randomness");
     let total = sum_verdicts(&Vec::from_iter(results.iter().map(|result| &result.verdict)));
     println!("{}", Verdict { examples: Vec::new(), ..total });
 }

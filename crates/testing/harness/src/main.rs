@@ -16,6 +16,7 @@ mod random;
 mod run;
 mod scenario;
 mod schedule;
+mod sealing_keys;
 mod search_load;
 mod step;
 mod timed_fault;

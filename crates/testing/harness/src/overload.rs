@@ -43,7 +43,7 @@ pub async fn run_overload(Arguments { record_count, cluster: arguments }: Argume
         replica_count: 1,
         kernel: Some("portable"),
     };
-    let cluster = TestCluster::create(&arguments.find_executable()?, directory.path(), shape).await?;
+    let cluster = TestCluster::create(&arguments.find_executable()?, directory.path(), shape, 0).await?;
     cluster.start(&[]).await?;
     let scan_servers: Vec<_> =
         OperatorId::all().map(|operator| &cluster.nodes[cluster.find_nodes(operator, Role::Scan)[0]]).collect();

@@ -17,11 +17,16 @@ use tpir_transport::HttpClient;
 /// A failure of the real server behind the proxy, reported as status 502.
 pub struct UpstreamError(anyhow::Error);
 
+/// Returns the configuration of the first node of `operator` with `role`.
+pub fn load_node_config(cluster: &Cluster, role: Role, operator: Option<OperatorId>) -> Result<NodeConfig> {
+    let process = cluster.processes.iter().find(|process| process.role == role && process.operator == operator);
+    let config = process.with_context(|| format!("the cluster lacks a {}", role.name()))?.load_config()?;
+    Ok(config.get_node_config().clone())
+}
+
 /// Returns a node that authenticates as `operator` and knows the real addresses of the other nodes.
 pub async fn impersonate_operator(cluster: &Cluster, operator: OperatorId, listen: SocketAddr) -> Result<Node> {
-    let mirror =
-        cluster.processes.iter().find(|process| process.role == Role::Mirror && process.operator == Some(operator));
-    let identity = mirror.context("the cluster lacks a mirror")?.load_config()?.get_node_config().identity.clone();
+    let identity = load_node_config(cluster, Role::Mirror, Some(operator))?.identity;
     let config = NodeConfig::new(listen, cluster.directory.join(DEPLOYMENT), identity);
     let node = Node::start("proxy", &NodeConfig { log_filter: Some("error".into()), ..config }).await?;
     node.deployment().publishers.iter().for_each(|address| node.follow_root(node.create_owner_client(address)));

@@ -40,9 +40,10 @@ pub async fn run_schedule(
     executables: Executables<'_>,
     directory: &Path,
     rate: f64,
+    relay_count: usize,
     saves_history: bool,
 ) -> Result<RunResult> {
-    let mut cluster = TestCluster::create(executables.first, directory, schedule.shape).await?;
+    let mut cluster = TestCluster::create(executables.first, directory, schedule.shape, relay_count).await?;
     cluster.executable = executables.current.into();
     if schedule.iterate_faults().any(|fault| matches!(fault, Fault::StepClock { .. })) {
         cluster.nodes.iter_mut().try_for_each(clock::enable_steps)?;
@@ -106,6 +107,10 @@ pub async fn run_schedule(
     result.query_counts = cluster.client_routes.get_query_counts();
     if let count @ 1.. = result.query_counts.repeated {
         result.errors.push(format!("{count} shares were repeated"));
+    }
+    result.errors.extend(cluster.client_routes.sealed_log.lock().describe_violations());
+    if relay_count > 0 && result.query_counts.opened == 0 {
+        result.errors.push("no sealed query was sent and opened".into());
     }
     if saves_history || !result.has_passed() {
         history.save(&directory.join("history.jsonl"))?;
@@ -172,6 +177,7 @@ async fn run_episodes<'a>(
             record_history_loss(cluster).await?;
         }
         sleep(EPISODE_GAP).await;
+        cluster.check_relayed_lookup().await.with_context(|| format!("after episode {scenario:?}"))?;
     }
     cluster.wait_until_recovered().await.map(drop)
 }

@@ -1,12 +1,15 @@
-//! The path from clients to operators. It is inside the clients' transport, so lookups cross no extra socket.
+//! The path from clients to operators and relays. It is inside the clients' transport, so lookups cross no extra socket.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::http::Request;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tpir_bench::load::TransportWrapper;
@@ -14,9 +17,12 @@ use tpir_client::{Transport, TransportReply, Trust};
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::decode;
 use tpir_protocol::lookup::QUERY_PATH;
+use tpir_protocol::relay::{RELAYED_QUERY_PATH, RelayedQuery};
 use tpir_transport::NetError;
 
+use super::sealed_log::SealedLog;
 use super::share_log::{QueryCounts, ShareLog};
+use crate::sealing_keys::{SealingKeys, list_share_requests};
 
 /// The requests within this time of a client's first one to an operator wait for the same connection.
 const HANDSHAKE_DURATION: Duration = Duration::from_millis(5);
@@ -33,8 +39,13 @@ pub enum Route {
     Proxied(String),
 }
 
-#[derive(Default)]
 pub struct ClientRoutes {
+    pub sealed_log: Mutex<SealedLog>,
+    pub sealing_keys: SealingKeys,
+    /// Opens sealed queries, so that the generator's threads do not.
+    runtime: Handle,
+    /// The scan servers' addresses, by those of the forwarders that they advertise.
+    server_addresses: OnceLock<HashMap<String, String>>,
     routes: [watch::Sender<Route>; OPERATOR_COUNT],
     share_log: Mutex<ShareLog>,
     query_counts: [AtomicU64; OPERATOR_COUNT],
@@ -45,19 +56,37 @@ struct RoutedTransport {
     inner: Arc<dyn Transport>,
     routes: Arc<ClientRoutes>,
     first_request_times: [OnceLock<Instant>; OPERATOR_COUNT],
-}
-
-impl Route {
-    fn resolve_endpoint<'a>(&'a self, endpoint: &'a str) -> &'a str {
-        if let Self::Proxied(address) = self { address } else { endpoint }
-    }
+    first_relay_request_time: OnceLock<Instant>,
 }
 
 impl ClientRoutes {
+    pub fn new(sealing_keys: SealingKeys) -> Self {
+        Self {
+            sealed_log: Mutex::default(),
+            sealing_keys,
+            runtime: Handle::current(),
+            server_addresses: OnceLock::new(),
+            routes: Default::default(),
+            share_log: Mutex::default(),
+            query_counts: Default::default(),
+            lost_handshake_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Takes each forwarder's address with its scan server's. Through a forwarder, a dead server would look overloaded.
+    pub fn bypass_forwarders(&self, addresses: impl Iterator<Item = (String, String)>) {
+        self.server_addresses.get_or_init(|| addresses.collect());
+    }
+
     pub fn create_wrapper(self: &Arc<Self>) -> TransportWrapper {
         let routes = self.clone();
         Box::new(move |inner| {
-            Arc::new(RoutedTransport { inner, routes: routes.clone(), first_request_times: Default::default() })
+            Arc::new(RoutedTransport {
+                inner,
+                routes: routes.clone(),
+                first_request_times: Default::default(),
+                first_relay_request_time: OnceLock::new(),
+            })
         })
     }
 
@@ -77,6 +106,51 @@ impl ClientRoutes {
     pub fn count_lost_handshakes(&self) -> u64 {
         self.lost_handshake_count.load(Ordering::Relaxed)
     }
+
+    fn resolve_endpoint<'a>(&'a self, route: &'a Route, endpoint: &'a str) -> &'a str {
+        match route {
+            Route::Proxied(address) => address,
+            _ => self
+                .server_addresses
+                .get()
+                .and_then(|addresses| addresses.get(endpoint))
+                .map_or(endpoint, String::as_str),
+        }
+    }
+
+    /// Fails a request that waits for the connection that a client started at `first_sent_at`.
+    async fn lose_handshake(&self, sent_at: Instant, first_sent_at: Instant) -> Result<(), NetError> {
+        if sent_at >= first_sent_at + HANDSHAKE_DURATION {
+            return Ok(());
+        }
+        self.lost_handshake_count.fetch_add((sent_at == first_sent_at).into(), Ordering::Relaxed);
+        sleep_until(first_sent_at + HANDSHAKE_DURATION).await;
+        Err(NetError::Transport("the harness closed the connection during its handshake".into()))
+    }
+
+    /// Logs what the relay sees of `body`, and what its first `opened_member_count` operators see.
+    fn record_sealed_query(self: &Arc<Self>, body: Bytes, opened_member_count: usize) {
+        let query = decode_query(&body);
+        self.sealed_log.lock().record_query(&query);
+        for (operator, _) in query.members {
+            self.share_log.lock().record_sealed_query();
+            self.query_counts[operator.index()].fetch_add(1, Ordering::Relaxed);
+        }
+        let routes = self.clone();
+        self.runtime.spawn(async move {
+            let RelayedQuery { context, members, .. } = decode_query(&body);
+            for (operator, sealed) in members.into_iter().take(opened_member_count) {
+                let Some(opened) = routes.sealing_keys.open_query(operator, &context, sealed).await else { continue };
+                for request in list_share_requests(&context, &opened.shares) {
+                    routes.share_log.lock().record_opened_share(operator, &request);
+                }
+            }
+        });
+    }
+}
+
+pub fn decode_query(body: &[u8]) -> RelayedQuery<'_> {
+    decode(body).expect("the client sends well-formed queries")
 }
 
 impl Transport for RoutedTransport {
@@ -98,13 +172,35 @@ impl Transport for RoutedTransport {
         let mut routes = self.routes.routes[operator.index()].subscribe();
         Box::pin(async move {
             let route = routes.wait_for(|route| *route != Route::Blocked).await.expect("self holds the sender").clone();
-            if route == Route::LosesFirstHandshake && sent_at < first_sent_at + HANDSHAKE_DURATION {
-                self.routes.lost_handshake_count.fetch_add((sent_at == first_sent_at).into(), Ordering::Relaxed);
-                sleep_until(first_sent_at + HANDSHAKE_DURATION).await;
-                return Err(NetError::Transport("the harness closed the connection during its handshake".into()));
+            if route == Route::LosesFirstHandshake {
+                self.routes.lose_handshake(sent_at, first_sent_at).await?;
             }
-            self.inner.post(operator, route.resolve_endpoint(endpoint), path, body, max_reply_bytes).await
+            self.inner.post(operator, self.routes.resolve_endpoint(&route, endpoint), path, body, max_reply_bytes).await
         })
+    }
+
+    fn fetch_from_relay<'a>(
+        &'a self,
+        base_url: &'a str,
+        request: Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        if request.uri().path() == RELAYED_QUERY_PATH {
+            // Opening every member's shares would take as much CPU time as the operators need for it.
+            self.routes.record_sealed_query(request.body().clone(), 1);
+        }
+        let sent_at = Instant::now();
+        let first_sent_at = *self.first_relay_request_time.get_or_init(|| sent_at);
+        Box::pin(async move {
+            if self.routes.routes.iter().any(|route| *route.borrow() == Route::LosesFirstHandshake) {
+                self.routes.lose_handshake(sent_at, first_sent_at).await?;
+            }
+            self.inner.fetch_from_relay(base_url, request, max_reply_bytes).await
+        })
+    }
+
+    fn count_relay_bytes(&self, base_url: &str) -> u64 {
+        self.inner.count_relay_bytes(base_url)
     }
 
     fn update_trust(&self, trust: &Trust) {
@@ -113,6 +209,6 @@ impl Transport for RoutedTransport {
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
         let route = self.routes.routes[operator.index()].borrow();
-        self.inner.count_received_bytes(operator, route.resolve_endpoint(endpoint))
+        self.inner.count_received_bytes(operator, self.routes.resolve_endpoint(&route, endpoint))
     }
 }

@@ -6,6 +6,8 @@ pub mod network;
 mod process;
 pub mod quorum_log;
 mod recovery;
+mod relay_links;
+pub mod sealed_log;
 mod share_log;
 pub mod text_table;
 
@@ -37,6 +39,7 @@ pub use self::process::NodeProcess;
 use self::quorum_log::QuorumLog;
 pub use self::recovery::fetch_served_manifest;
 pub use self::share_log::QueryCounts;
+use crate::sealing_keys::SealingKeys;
 
 /// Values by key.
 pub type Records = BTreeMap<String, String>;
@@ -45,6 +48,7 @@ pub type Records = BTreeMap<String, String>;
 /// excludes only the time in which its client's floor exceeds the fifth operator's version, because P4 makes it wait.
 pub const LATENCY_LIMIT: Duration = Duration::from_secs(5);
 pub const PUBLISHER_COUNT: usize = 3;
+pub const RELAY_COUNT: usize = 2;
 const DEVICE_VARIABLE: &str = "TPIR_CLUSTER_DEVICE";
 
 #[derive(Clone, clap::Args)]
@@ -103,8 +107,8 @@ impl ClusterArguments {
 }
 
 impl TestCluster {
-    /// Creates the cluster's files in `directory` and routes every link through a relay. Starts no node.
-    pub async fn create(executable: &Path, directory: &Path, shape: Shape) -> Result<Self> {
+    /// Creates the cluster's files in `directory` and routes every link through a forwarder. Starts no node.
+    pub async fn create(executable: &Path, directory: &Path, shape: Shape, relay_count: usize) -> Result<Self> {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let ports = PortRange::reserve();
@@ -124,8 +128,7 @@ impl TestCluster {
             // Bit flips and the overload test need the matrix in host memory, so a GPU is used only on request.
             // The previous release has no `--device`, and ignores the variable.
             .env(DEVICE_VARIABLE, std::env::var_os(DEVICE_VARIABLE).unwrap_or("cpu".into()))
-            // The liars and the network faults of these scenarios act on the direct path.
-            .env("TPIR_CLUSTER_RELAYS", "0")
+            .env("TPIR_CLUSTER_RELAYS", relay_count.to_string())
             .kill_on_drop(true)
             .output()
             .await?;
@@ -134,11 +137,11 @@ impl TestCluster {
         let layout = Cluster::open(directory)?;
         let log = Arc::new(EventLog::create(&directory.join("events.log"))?);
         let nodes = layout.processes.iter().map(|process| NodeProcess::new(process.clone(), executable, log.clone()));
-        let client_config = load_config(&directory.join(CLIENT_CONFIG))?;
+        let client_config: ClientConfig = load_config(&directory.join(CLIENT_CONFIG))?;
         let mut cluster = Self {
             nodes: nodes.collect::<Result<_>>()?,
             network: Network::default(),
-            client_routes: Arc::default(),
+            client_routes: Arc::new(ClientRoutes::new(SealingKeys::new(directory, client_config.table_id))),
             quorum_log: Arc::new(QuorumLog::new(log.clone())),
             client_factory: ClientFactory::new(&client_config)?,
             client_config,
@@ -153,6 +156,7 @@ impl TestCluster {
         for index in 0..cluster.nodes.len() {
             cluster.route_links(index).await?;
         }
+        cluster.route_relay_links().await?;
         Ok(cluster)
     }
 
@@ -182,6 +186,19 @@ impl TestCluster {
     pub fn create_reader(&self, options: ClientOptions) -> Result<Client> {
         let transport = Arc::new(self.client_factory.create_transport(Arc::default()));
         Ok(self.client_factory.create_client(self.client_routes.create_wrapper()(transport), options)?)
+    }
+
+    /// Fails unless a new reader that may not take the direct path gets an answer. Does nothing without relays.
+    pub async fn check_relayed_lookup(&self) -> Result<()> {
+        if !self.client_config.relay_urls.is_empty() {
+            let factory =
+                ClientFactory::new(&ClientConfig { direct_fallback: Some(false), ..self.client_config.clone() })?;
+            let options =
+                ClientOptions { lookup_timeout: LATENCY_LIMIT, accepts_late_results: true, ..ClientOptions::default() };
+            let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
+            client.get("absent").await.context("the relays do not serve a recovered cluster")?;
+        }
+        Ok(())
     }
 
     /// Returns the PEM certificate of the CA that `operator` has now.
@@ -221,7 +238,7 @@ impl TestCluster {
         (0..self.nodes.len()).filter(|&index| matches(&self.nodes[index])).collect()
     }
 
-    /// Replaces the publishers' and mirrors' addresses in the deployment file of node `source` with relays.
+    /// Replaces the publishers' and mirrors' addresses in the deployment file of node `source` with forwarders.
     async fn route_links(&mut self, source: usize) -> Result<()> {
         let node = &self.nodes[source];
         let path = &node.config.get_node_config().deployment_file;

@@ -1,4 +1,4 @@
-//! A TCP relay for each ordered pair of nodes. Rules partition, slow or redirect the links without privileges.
+//! A TCP forwarder for each ordered pair of nodes. Rules partition, slow or redirect the links without privileges.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -66,7 +66,7 @@ impl Network {
             let mut connections = JoinSet::new();
             while let Ok((socket, _)) = listener.accept().await {
                 while connections.try_join_next().is_some() {}
-                connections.spawn(link.clone().relay_connection(socket));
+                connections.spawn(link.clone().forward_connection(socket));
             }
         });
         Ok(address)
@@ -86,7 +86,7 @@ impl Drop for RuleGuard<'_> {
 }
 
 impl Link {
-    async fn relay_connection(self, mut inbound: TcpStream) -> Result<()> {
+    async fn forward_connection(self, mut inbound: TcpStream) -> Result<()> {
         let address = self.resolve_address(&self.rules.borrow());
         let outbound = TcpStream::connect(address).await;
         if outbound.is_err() {
@@ -98,18 +98,18 @@ impl Link {
         outbound.set_nodelay(true)?;
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
             (inbound.split(), outbound.split());
-        let relays = futures::future::try_join(
-            self.relay_bytes(inbound_reader, outbound_writer, self.source, self.target),
-            self.relay_bytes(outbound_reader, inbound_writer, self.target, self.source),
+        let directions = futures::future::try_join(
+            self.forward_bytes(inbound_reader, outbound_writer, self.source, self.target),
+            self.forward_bytes(outbound_reader, inbound_writer, self.target, self.source),
         );
         let mut rules = self.rules.clone();
         tokio::select! {
-            result = relays => result.map(drop),
+            result = directions => result.map(drop),
             _ = rules.wait_for(|rules| self.resolve_address(rules) != address) => Ok(()),
         }
     }
 
-    async fn relay_bytes(
+    async fn forward_bytes(
         &self,
         mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,

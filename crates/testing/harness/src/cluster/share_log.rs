@@ -20,6 +20,10 @@ pub struct QueryCounts {
     pub quorum: u64,
     pub resent: u64,
     pub full: u64,
+    /// Sealed queries, counting each operator's. The three counts above are of the direct path.
+    pub sealed: u64,
+    /// The sealed shares that the harness has opened with the operators' keys.
+    pub opened: u64,
     /// Shares whose requests are anything but one full query, or one mask and its permitted resends.
     pub repeated: u64,
 }
@@ -34,6 +38,20 @@ struct SentShare {
 
 impl ShareLog {
     pub fn record_query(&mut self, operator: OperatorId, request: &QueryRequest) {
+        self.counts.count_request(request.kind);
+        self.record_share(operator, request);
+    }
+
+    pub fn record_sealed_query(&mut self) {
+        self.counts.sealed += 1;
+    }
+
+    pub fn record_opened_share(&mut self, operator: OperatorId, request: &QueryRequest) {
+        self.counts.opened += 1;
+        self.record_share(operator, request);
+    }
+
+    fn record_share(&mut self, operator: OperatorId, request: &QueryRequest) {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&[operator.get(), request.matrix as u8]).update(&request.manifest_hash).update(request.share);
         let request_hash = hasher.finalize();
@@ -43,13 +61,7 @@ impl ShareLog {
             counts: QueryCounts::default(),
         });
         share.has_different_requests |= share.request_hash != request_hash;
-        for counts in [&mut share.counts, &mut self.counts] {
-            *match request.kind {
-                QueryKind::Quorum { is_resend: false } => &mut counts.quorum,
-                QueryKind::Quorum { is_resend: true } => &mut counts.resent,
-                QueryKind::Full { .. } => &mut counts.full,
-            } += 1;
-        }
+        share.counts.count_request(request.kind);
     }
 
     /// Call it after the clients have stopped: a resend whose original is not logged counts as repeated.
@@ -65,6 +77,16 @@ impl ShareLog {
     }
 }
 
+impl QueryCounts {
+    fn count_request(&mut self, kind: QueryKind) {
+        *match kind {
+            QueryKind::Quorum { is_resend: false } => &mut self.quorum,
+            QueryKind::Quorum { is_resend: true } => &mut self.resent,
+            QueryKind::Full { .. } => &mut self.full,
+        } += 1;
+    }
+}
+
 impl std::ops::Add for QueryCounts {
     type Output = Self;
 
@@ -73,6 +95,8 @@ impl std::ops::Add for QueryCounts {
             quorum: self.quorum + other.quorum,
             resent: self.resent + other.resent,
             full: self.full + other.full,
+            sealed: self.sealed + other.sealed,
+            opened: self.opened + other.opened,
             repeated: self.repeated + other.repeated,
         }
     }

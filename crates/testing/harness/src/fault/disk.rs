@@ -174,7 +174,7 @@ async fn create_foreign_history(cluster: &TestCluster) -> Result<Vec<u8>> {
     let directory = tempfile::tempdir_in(&cluster.layout.directory)?;
     let shape =
         Shape { record_count: 100, value_bytes: 64, is_text: false, shard_count: 1, replica_count: 1, kernel: None };
-    let other = TestCluster::create(&cluster.executable, directory.path(), shape).await?;
+    let other = TestCluster::create(&cluster.executable, directory.path(), shape, 0).await?;
     other.start(&[]).await?;
     for index in 0..FOREIGN_EDIT_COUNT {
         let key = format!("key-{index}");

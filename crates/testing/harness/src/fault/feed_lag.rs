@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::{LOAD_PATH, POLL_PATH, PollOutcome, PollReply, PollRequest};
 use tpir_protocol::replication::{MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES};
+use tpir_protocol::sealing::SEALING_KEY_PATH;
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::Node;
 use tpir_transport::{HttpClient, create_frame_body, read_body};
 
 use crate::cluster::quorum_log::{QuorumLog, UNLIMITED_VERSION};
-use crate::proxy::UpstreamError;
+use crate::proxy::{UpstreamError, forward_request};
 
 const POLL_DELAY: Duration = Duration::from_millis(400);
 
@@ -44,7 +45,10 @@ pub async fn serve_delayed_feed(node: &Node, delay: FeedDelay, quorum_log: Arc<Q
     let mirror = [node.create_operator_client(operator, &node.deployment().get_operator(operator).mirror_address)];
     let feed =
         Arc::new(DelayedFeed { mirror, operator, delay, quorum_log: quorum_log.clone(), heads: Mutex::default() });
-    let router = Router::new().route(POLL_PATH, post(handle_poll)).route(LOAD_PATH, post(handle_load));
+    let router = Router::new()
+        .route(POLL_PATH, post(handle_poll))
+        .route(LOAD_PATH, post(handle_load))
+        .route(SEALING_KEY_PATH, post(handle_key_request));
     let result = node.serve(router.with_state(feed)).await;
     quorum_log.set_version_limit(operator, UNLIMITED_VERSION);
     result
@@ -72,6 +76,10 @@ async fn handle_poll(
     // The mirror may have switched to the draft in a version that is withheld.
     reply.draft_hash = reply.draft_hash.or(loaded_draft_hash);
     Ok(encode(&reply))
+}
+
+async fn handle_key_request(State(feed): State<Arc<DelayedFeed>>) -> Result<Bytes, UpstreamError> {
+    Ok(forward_request(&feed.mirror, SEALING_KEY_PATH, Bytes::new()).await?)
 }
 
 async fn handle_load(State(feed): State<Arc<DelayedFeed>>, request: Bytes) -> Result<Body, UpstreamError> {

@@ -91,7 +91,7 @@ async fn create_operator(cluster: &TestCluster, operator: OperatorId, key_direct
     cluster.run_in_directory(&arguments).await.map(drop)
 }
 
-/// Each node's deployment file holds the addresses of its relays, so the owner's file cannot replace it.
+/// Each node's deployment file holds the addresses of its forwarders, so the owner's file cannot replace it.
 fn install_certificate_authority(cluster: &TestCluster, operator: OperatorId, certificate_pem: &str) -> Result<()> {
     let node_files = cluster.nodes.iter().map(|node| node.config.get_node_config().deployment_file.clone());
     for path in node_files.chain([cluster.layout.directory.join(DEPLOYMENT)]) {

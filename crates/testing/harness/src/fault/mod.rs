@@ -110,9 +110,9 @@ pub enum Fault {
     },
     /// The operator's scan servers are not told of any draft.
     WithholdDrafts(OperatorId),
-    /// No client reaches the operator.
+    /// No client or relay reaches the operator.
     BlockClients(OperatorId),
-    /// Each new client's first connection to the operator fails.
+    /// Each new client's first connection to the operator fails, and so does its first one to a relay.
     LoseHandshakes(OperatorId),
     /// The operator's scan servers receive each version this long after its mirror.
     Lag(OperatorId, Duration),
@@ -229,7 +229,7 @@ impl Injector<'_> {
             Fault::Lag(operator, lag) => self.delay_feed(operator, FeedDelay::Versions(lag), duration).await,
             Fault::WithholdDrafts(operator) => self.delay_feed(operator, FeedDelay::Drafts, duration).await,
             Fault::Lie { operator, lie, ref coalition } => {
-                let liar = Liar::new(self.create_proxy(operator).await?, lie, coalition)?;
+                let liar = Liar::new(&cluster.layout, self.create_proxy(operator).await?, lie, coalition)?;
                 serve_during(&liar.node, Arc::clone(&liar).serve(), self.expose_liar(operator, lie, duration)).await?;
                 let message_count = liar.count_messages();
                 cluster.log.write_line("harness", format_args!("operator {operator} lied in {message_count} messages"));
@@ -278,7 +278,15 @@ impl Injector<'_> {
         }
     }
 
+    /// Applies `route` to the operator's direct readers, and to the relays' links.
     async fn route_clients(&self, operator: OperatorId, route: Route, duration: Duration) {
+        let effect = match route {
+            Route::Blocked => Some(Effect::BlockConnections),
+            Route::Proxied(_) => Some(Effect::Redirect(self.cluster.get_proxy_address(operator))),
+            Route::Direct | Route::LosesFirstHandshake => None,
+        };
+        let (sources, targets) = (self.cluster.find_relays(), self.cluster.find_nodes(operator, Role::Scan));
+        let _rule = effect.map(|effect| self.cluster.network.add_rule(Rule { sources, targets, effect }));
         self.cluster.client_routes.set_route(operator, route);
         self.cluster.quorum_log.set_excluded(operator, true);
         sleep(duration).await;

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use tpir_deploy::Role;
 use tpir_deploy::file_names::{DEPLOYMENT, EDITOR_CONFIG, PREVIOUS_CERTIFICATE, ROOT_KEY, SIGNING_KEY};
 use tpir_files::load_toml;
 use tpir_protocol::deployment::Deployment;
@@ -59,7 +58,7 @@ pub async fn rotate_keys(cluster: &TestCluster, revoked_nodes: &[&NodeProcess], 
     for node in &cluster.nodes {
         let _guard = node.lifecycle_lock.lock().await;
         wait_for_root_serial(node, serial).await?;
-        if node.layout.role != Role::Scan {
+        if node.layout.role.has_data_directory() {
             for [revoked_identity, renewed_identity] in &identities {
                 let result = send_peer_request(cluster, node, renewed_identity).await;
                 result.with_context(|| format!("{} refuses a renewed certificate", node.name()))?;

@@ -34,14 +34,15 @@ pub struct Arguments {
 /// Serves until the process is interrupted.
 pub async fn run_liars(Arguments { directory, operators, lie, ports }: Arguments) -> Result<()> {
     let cluster = Cluster::open(&directory)?;
-    let mut client_config: ClientConfig = tpir_files::load_toml(&directory.join(CLIENT_CONFIG))?;
+    // The relays of a running cluster keep their links to the real scan servers.
+    let mut client_config = tpir_files::load_toml::<ClientConfig>(&directory.join(CLIENT_CONFIG))?.without_relays();
     let mut liars = Vec::new();
     for (index, &operator) in operators.iter().enumerate() {
         ensure!(!operators[index + 1..].contains(&operator), "--operators lists {operator} twice");
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, ports.get(index).copied().unwrap_or(0)));
         let address =
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?.local_addr()?;
-        liars.push(Liar::new(impersonate_operator(&cluster, operator, address).await?, lie, &operators)?);
+        liars.push(Liar::new(&cluster, impersonate_operator(&cluster, operator, address).await?, lie, &operators)?);
         client_config.operators[operator.index()].endpoints = vec![address.to_string()];
     }
     let path = directory.join(OUTPUT_FILE);

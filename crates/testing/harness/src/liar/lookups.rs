@@ -28,7 +28,7 @@ use super::{Liar, Lie, forge_manifest};
 use crate::proxy::UpstreamError;
 
 const MAX_MANIFEST_COUNT: usize = 1024;
-const MAX_REPLY_DELAY_MS: u64 = 3000;
+pub(super) const MAX_REPLY_DELAY_MS: u64 = 3000;
 const ALTERNATION_PERIOD_MS: u128 = 700;
 const INTERMITTENT_LIE_PROBABILITY: f64 = 0.2;
 /// Of these, false receipts leave the replies to clients true.
@@ -37,7 +37,7 @@ const ALTERNATIVE_LIES: [Lie; 5] =
 const ALTERNATIVE_ADVICE_LIES: [Lie; 6] =
     [Lie::FalseMinPriority, Lie::FalseSuspects, Lie::FalseOverload, Lie::FalseDelay, Lie::Silence, Lie::FalseSuspects];
 const FALSE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-const PADDING: &[u8] = &[0; 32 << 10];
+pub(super) const PADDING: &[u8] = &[0; 32 << 10];
 
 pub(super) fn create_router() -> Router<Arc<Liar>> {
     [HEAD_PATH, METADATA_PATH, QUERY_PATH, REPORT_PATH]
@@ -67,8 +67,7 @@ async fn falsify_reply(liar: &Liar, lie: Lie, path: &str, body: &[u8], reply: By
         }
         (Lie::CancellingErrors, QUERY_PATH) => {
             let is_full = matches!(decode::<QueryRequest>(body)?.kind, QueryKind::Full { .. });
-            let error = if is_full { &liar.cancelling_error[..] } else { &[1; PLANE_BYTES] };
-            modify_answer(reply, |answer| answer.iter_mut().zip(error).for_each(|(byte, mask)| *byte ^= mask)).into()
+            modify_answer(reply, |answer| liar.add_cancelling_error(answer, is_full)).into()
         }
         (Lie::StaleAnswers, QUERY_PATH) => reply.into(),
         (Lie::FalseRanges, HEAD_PATH) => {
@@ -115,7 +114,7 @@ async fn falsify_reply(liar: &Liar, lie: Lie, path: &str, body: &[u8], reply: By
 
 impl Liar {
     /// Returns the lie for the next reply.
-    fn choose_lie(&self) -> Lie {
+    pub(super) fn choose_lie(&self) -> Lie {
         let period_index = (self.started_at.elapsed().as_millis() / ALTERNATION_PERIOD_MS) as usize;
         match self.lie {
             Lie::Alternating => ALTERNATIVE_LIES[period_index % ALTERNATIVE_LIES.len()],
@@ -123,6 +122,11 @@ impl Liar {
             Lie::Intermittent if rand::random_bool(INTERMITTENT_LIE_PROBABILITY) => choose_one(ALTERNATIVE_LIES),
             lie => lie,
         }
+    }
+
+    pub(super) fn add_cancelling_error(&self, answer: &mut [u8], is_full: bool) {
+        let error = if is_full { &self.cancelling_error[..] } else { &[1; PLANE_BYTES] };
+        answer.iter_mut().zip(error).for_each(|(byte, mask)| *byte ^= mask);
     }
 
     fn falsify_advice(&self, lie: Lie, advice: Advice) -> Advice {
@@ -157,7 +161,7 @@ impl Liar {
     }
 
     /// Returns the reply of the first scan server that gives one.
-    async fn forward_lookup_request(&self, path: &str, body: Bytes) -> Result<TransportReply> {
+    pub(super) async fn forward_lookup_request(&self, path: &str, body: Bytes) -> Result<TransportReply> {
         for server in &self.scan_servers {
             let request = Request::post(path).body(body.clone())?;
             if let Ok(reply) = TransportReply::fetch(server, request, MAX_VERSIONS_REPLY_BYTES).await {
@@ -175,7 +179,17 @@ impl Liar {
             QUERY_PATH => decode::<QueryReply>(&reply.body)?.status,
             _ => return Ok(reply),
         };
-        if let Some(ServedRange { newest: Some(newest), .. }) = &status.range {
+        self.record_manifest(status.range.as_ref());
+        Ok(if path == HEAD_PATH {
+            let body = encode(&HeadReply { status, root_chain: Default::default(), endpoints: Vec::new() }).into();
+            TransportReply { body, ..reply }
+        } else {
+            reply
+        })
+    }
+
+    pub(super) fn record_manifest(&self, range: Option<&ServedRange>) {
+        if let Some(ServedRange { newest: Some(newest), .. }) = range {
             let mut manifests = self.manifests.lock();
             if let Entry::Vacant(entry) = manifests.entry(newest.get_claimed_version())
                 // The scan server may have learned a new signing key before the proxy.
@@ -187,16 +201,10 @@ impl Liar {
                 manifests.pop_first();
             }
         }
-        Ok(if path == HEAD_PATH {
-            let body = encode(&HeadReply { status, root_chain: Default::default(), endpoints: Vec::new() }).into();
-            TransportReply { body, ..reply }
-        } else {
-            reply
-        })
     }
 
     /// Makes `request` name a version up to 50 older, which the scan server usually still serves.
-    fn replace_version(&self, request: QueryRequest) -> Vec<u8> {
+    pub(super) fn replace_version(&self, request: QueryRequest) -> Vec<u8> {
         match self.manifests.lock().range(..request.version).rev().take(50).last() {
             Some((&version, manifest)) => encode(&QueryRequest { version, manifest_hash: manifest.hash(), ..request }),
             None => encode(&request),
@@ -204,8 +212,12 @@ impl Liar {
     }
 
     fn falsify_status(&self, status: ServerStatus) -> ServerStatus {
+        ServerStatus { range: self.choose_false_range(), is_draining: rand::random_bool(0.1), ..status }
+    }
+
+    pub(super) fn choose_false_range(&self) -> Option<ServedRange> {
         let manifests = self.manifests.lock();
-        let range = manifests.values().next().zip(manifests.values().next_back()).map(|(first, last)| {
+        manifests.values().next().zip(manifests.values().next_back()).map(|(first, last)| {
             let (oldest_version, newest) = match rand::random_range(0..6) {
                 0 => (0, Some(first.signed().clone())),
                 1 => (0, Some(last.signed().clone())),
@@ -218,16 +230,15 @@ impl Liar {
                 }
             };
             ServedRange { oldest_version, newest, is_feed_stalled: rand::random_bool(0.1) }
-        });
-        ServerStatus { range, is_draining: rand::random_bool(0.1), ..status }
+        })
     }
 }
 
-fn choose_one<T: Copy, const N: usize>(choices: [T; N]) -> T {
+pub(super) fn choose_one<T: Copy, const N: usize>(choices: [T; N]) -> T {
     choices[rand::random_range(..N)]
 }
 
-fn choose_refusal() -> Refusal {
+pub(super) fn choose_refusal() -> Refusal {
     choose_one([Refusal::VersionExpired, Refusal::VersionUnknown, Refusal::Overloaded, Refusal::Unavailable])
 }
 
@@ -240,7 +251,7 @@ fn encode_refusal(status: ServerStatus, refusal: Refusal) -> Body {
     encode(&QueryReply { status, outcome: QueryOutcome::Refused(refusal) }).into()
 }
 
-fn malform_message(message: &[u8]) -> Vec<u8> {
+pub(super) fn malform_message(message: &[u8]) -> Vec<u8> {
     match (rand::random_range(0..4), decode(message)) {
         // A head reply can decode as an empty answer.
         (0, Ok(QueryReply { status, outcome: QueryOutcome::Answer(answer) })) if answer.len() >= BLOCK_BYTES => {

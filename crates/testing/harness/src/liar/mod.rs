@@ -1,23 +1,29 @@
-//! A proxy that holds an operator's identity and lies to clients, publishers or other mirrors.
+//! A proxy that holds an operator's identity and lies to clients, relays, publishers or other mirrors.
 
 pub mod command;
+mod links;
 mod lookups;
 mod replication;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
 use axum::body::Body;
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tpir_deploy::Role;
+use tpir_deploy::local::Cluster;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet};
-use tpir_server_runtime::Node;
+use tpir_server_runtime::{LinkHandler, Node};
 use tpir_table::{Manifest, ManifestSigner, SignedManifest, SigningKey, VerifiedManifest};
-use tpir_transport::HttpClient;
+use tpir_transport::{HttpClient, Identity, TlsClientConfig};
+
+use crate::proxy::load_node_config;
+use crate::sealing_keys::SealingKeys;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Lie {
@@ -35,7 +41,7 @@ pub enum Lie {
     FalseRefusals,
     /// Send truncated, extended or random messages
     MalformedReplies,
-    /// Send replies that never end, quickly or slowly
+    /// Send replies that never end, quickly or slowly. Send relays a stream of answers that they have not asked for
     EndlessReplies,
     /// Send replies larger than the protocol allows
     OversizedReplies,
@@ -51,7 +57,7 @@ pub enum Lie {
     Alternating,
     /// Tell one of the same lies in one reply of five
     Intermittent,
-    /// Advise clients to send no query
+    /// Advise clients to send no query, and grant relays no credit
     FalseMinPriority,
     /// Advise the longest delay, and delay each answer by up to 3 s
     FalseDelay,
@@ -78,7 +84,12 @@ impl Lie {
 
 pub struct Liar {
     pub node: Node,
+    operator: OperatorId,
     lie: Lie,
+    /// Authenticates as a relay. It is `None` if the cluster has none.
+    relay_tls: Option<TlsClientConfig>,
+    link_count: AtomicUsize,
+    sealing_keys: SealingKeys,
     scan_servers: Vec<HttpClient>,
     publishers: Vec<HttpClient>,
     /// The honest operators that [`Lie::FalseSuspects`] names.
@@ -93,11 +104,20 @@ pub struct Liar {
 
 impl Liar {
     /// `coalition` lists all operators that tell this lie, `node`'s included.
-    pub fn new(node: Node, lie: Lie, coalition: &[OperatorId]) -> Result<Arc<Self>> {
+    pub fn new(cluster: &Cluster, node: Node, lie: Lie, coalition: &[OperatorId]) -> Result<Arc<Self>> {
         let (operator, deployment) = (node.get_operator_id()?, node.deployment());
         let endpoints = &deployment.get_operator(operator).endpoints;
+        let create_relay_tls = |_| {
+            let identity = Identity::load(&load_node_config(cluster, Role::Relay, None)?.identity)?;
+            anyhow::Ok(TlsClientConfig::new(&deployment.get_operator(operator).ca_certificate_pem, Some(&identity))?)
+        };
+        let relay = cluster.processes.iter().find(|process| process.role == Role::Relay);
         Ok(Arc::new(Self {
+            operator,
             lie,
+            relay_tls: relay.map(create_relay_tls).transpose()?,
+            link_count: AtomicUsize::new(0),
+            sealing_keys: SealingKeys::new(&cluster.directory, deployment.table_id),
             scan_servers: endpoints.iter().map(|address| node.create_operator_client(operator, address)).collect(),
             publishers: deployment.publishers.iter().map(|address| node.create_owner_client(address)).collect(),
             false_suspects: OperatorId::all().filter(|id| !coalition.contains(id)).take(MAX_FAULT_COUNT).collect(),
@@ -113,8 +133,12 @@ impl Liar {
     pub async fn serve(self: Arc<Self>) -> Result<()> {
         let router = lookups::create_router().merge(replication::create_router()).with_state(self.clone());
         let receipts = self.publishers.iter().map(|publisher| self.send_false_receipts(publisher));
+        let link_handler = self.relay_tls.clone().map(|tls| -> LinkHandler {
+            let liar = self.clone();
+            Box::new(move |stream| liar.clone().serve_link(stream, tls.clone()).boxed())
+        });
         tokio::select! {
-            result = self.node.serve(router) => result,
+            result = self.node.serve_with_links(router, link_handler) => result,
             _ = futures::future::join_all(receipts), if self.lie.sends_false_receipts() => Ok(()),
             () = self.send_false_reports() => Ok(()),
         }

@@ -199,6 +199,11 @@ impl Scenario {
         matches!(self, Self::Migration | Self::MigrationOldSource | Self::MigrationAllKilled)
     }
 
+    /// Returns whether the cluster starts with an earlier release, which has no relays.
+    pub fn needs_old_release(self) -> bool {
+        self.is_migration() || matches!(self, Self::Upgrade | Self::UpgradeAllKilled)
+    }
+
     pub fn supports_shape(self, shape: Shape) -> bool {
         match self {
             Self::ReplicaLoss => shape.replica_count > 1,
