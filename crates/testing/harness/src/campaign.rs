@@ -66,7 +66,9 @@ pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
     let (mut tasks, mut fault_counts) = (JoinSet::new(), BTreeMap::<_, usize>::new());
     for seed in arguments.seeds.iter().cloned().flatten() {
         let schedule = Schedule::generate(seed.into(), arguments.duration, &arguments.scenarios);
-        if arguments.relayed && schedule.episodes.iter().any(|episode| episode.scenario.needs_old_release()) {
+        if uses_relays(&schedule, &arguments)
+            && schedule.episodes.iter().any(|episode| episode.scenario.needs_old_release())
+        {
             println!("seed {seed} skipped: it starts from a release without relays");
             continue;
         }
@@ -100,7 +102,7 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
     let result = async {
         let first_executable = &choose_first_executable(schedule, arguments)?;
         let executables = Executables { first: first_executable, current: &executable };
-        let relay_count = if arguments.relayed { RELAY_COUNT } else { 0 };
+        let relay_count = if uses_relays(schedule, arguments) { RELAY_COUNT } else { 0 };
         run_schedule(schedule, executables, directory.path(), arguments.rate.into(), relay_count, arguments.keep).await
     };
     let result = result.await;
@@ -125,6 +127,10 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
     }
     println!("{}", lines.join("\n  "));
     Ok(result.ok())
+}
+
+fn uses_relays(schedule: &Schedule, arguments: &Arguments) -> bool {
+    arguments.relayed || schedule.needs_relays()
 }
 
 fn choose_first_executable(schedule: &Schedule, arguments: &Arguments) -> Result<PathBuf> {

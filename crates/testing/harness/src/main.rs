@@ -8,6 +8,7 @@ mod evaluation;
 mod fault;
 mod history_audit;
 mod liar;
+mod lying_relay;
 mod migration_run;
 mod overload;
 mod pauses;

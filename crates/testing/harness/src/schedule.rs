@@ -28,7 +28,7 @@ const TABLES: [(usize, usize, bool); 9] = [
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
 /// The last seed of each range of seeds, and the number of scenarios that it draws from. A new scenario therefore changes
 /// none of their schedules.
-const CATALOGUES: [(u64, usize); 3] = [(100, 49), (125, 54), (137, 58)];
+const CATALOGUES: [(u64, usize); 4] = [(100, 49), (125, 54), (137, 58), (155, 67)];
 
 #[derive(Debug, PartialEq)]
 pub struct Schedule {
@@ -55,7 +55,8 @@ impl Schedule {
             required.iter().map(|&scenario| generate_episode(scenario, shape, &mut rng)).collect();
         while scenarios.is_empty() && episodes.iter().map(Episode::get_duration).sum::<Duration>() < min_duration {
             let scenario = if rng.random_bool(0.3) { Scenario::Combined } else { choose_one(&mut rng, all_scenarios) };
-            if scenario.supports_shape(shape) && scenario.may_be_added() {
+            let lacks_relays = scenario.needs_relays() && required[0].needs_old_release();
+            if scenario.supports_shape(shape) && scenario.may_be_added() && !lacks_relays {
                 episodes.push(generate_episode(scenario, shape, &mut rng));
             }
         }
@@ -68,6 +69,10 @@ impl Schedule {
         let late_count = choose_one(&mut rng, &[0, MAX_FAULT_COUNT]);
         let late_operators = OperatorId::all().sample(&mut rng, late_count);
         Self { seed, shape, late_operators, edits_per_second, insert_share, episodes }
+    }
+
+    pub fn needs_relays(&self) -> bool {
+        self.episodes.iter().any(|episode| episode.scenario.needs_relays())
     }
 
     pub fn iterate_faults(&self) -> impl Iterator<Item = &Fault> {
@@ -103,7 +108,7 @@ mod tests {
     use crate::liar::Lie;
 
     fn generate_campaign() -> Vec<Schedule> {
-        (1..=137).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
+        (1..=155).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
     }
 
     #[test]
@@ -131,6 +136,11 @@ mod tests {
     }
 
     #[test]
+    fn only_seeds_above_137_need_relays() {
+        assert!(generate_campaign().iter().all(|schedule| schedule.needs_relays() == (schedule.seed > 137)));
+    }
+
+    #[test]
     fn campaign_contains_every_scenario() {
         let episodes = generate_campaign().into_iter().flat_map(|schedule| schedule.episodes);
         let scenarios = Vec::from_iter(episodes.map(|episode| episode.scenario));
@@ -142,7 +152,7 @@ mod tests {
         let kinds: BTreeSet<_> =
             generate_campaign().iter().flat_map(Schedule::iterate_faults).map(Fault::get_kind).collect();
         let count_kinds = |prefix| kinds.iter().filter(|kind| kind.starts_with(prefix)).count();
-        assert_eq!(["kill", "terminate", "pause", "power loss", "clock step"].map(count_kinds), [3; 5]);
+        assert_eq!(["kill", "terminate", "pause", "power loss", "clock step"].map(count_kinds), [4, 4, 4, 3, 3]);
         assert_eq!(["disk", "lie"].map(count_kinds), [20, Lie::value_variants().len()]);
     }
 }

@@ -1,7 +1,7 @@
 //! The path from clients to operators and relays. It is inside the clients' transport, so lookups cross no extra socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tpir_bench::load::TransportWrapper;
 use tpir_client::{Transport, TransportReply, Trust};
-use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_protocol::decode;
 use tpir_protocol::lookup::QUERY_PATH;
 use tpir_protocol::relay::{RELAYED_QUERY_PATH, RelayedQuery};
@@ -22,6 +22,7 @@ use tpir_transport::NetError;
 
 use super::sealed_log::SealedLog;
 use super::share_log::{QueryCounts, ShareLog};
+use crate::lying_relay::{LyingRelay, Reader, RelayCall};
 use crate::sealing_keys::{SealingKeys, list_share_requests};
 
 /// The requests within this time of a client's first one to an operator wait for the same connection.
@@ -47,6 +48,8 @@ pub struct ClientRoutes {
     /// The scan servers' addresses, by those of the forwarders that they advertise.
     server_addresses: OnceLock<HashMap<String, String>>,
     routes: [watch::Sender<Route>; OPERATOR_COUNT],
+    lying_relay: watch::Sender<Option<Arc<LyingRelay>>>,
+    reader_count: AtomicUsize,
     share_log: Mutex<ShareLog>,
     query_counts: [AtomicU64; OPERATOR_COUNT],
     lost_handshake_count: AtomicU64,
@@ -55,6 +58,7 @@ pub struct ClientRoutes {
 struct RoutedTransport {
     inner: Arc<dyn Transport>,
     routes: Arc<ClientRoutes>,
+    reader: Reader,
     first_request_times: [OnceLock<Instant>; OPERATOR_COUNT],
     first_relay_request_time: OnceLock<Instant>,
 }
@@ -67,6 +71,8 @@ impl ClientRoutes {
             runtime: Handle::current(),
             server_addresses: OnceLock::new(),
             routes: Default::default(),
+            lying_relay: watch::Sender::default(),
+            reader_count: AtomicUsize::new(0),
             share_log: Mutex::default(),
             query_counts: Default::default(),
             lost_handshake_count: AtomicU64::new(0),
@@ -84,6 +90,7 @@ impl ClientRoutes {
             Arc::new(RoutedTransport {
                 inner,
                 routes: routes.clone(),
+                reader: Reader::new(routes.reader_count.fetch_add(1, Ordering::Relaxed)),
                 first_request_times: Default::default(),
                 first_relay_request_time: OnceLock::new(),
             })
@@ -92,6 +99,14 @@ impl ClientRoutes {
 
     pub fn set_route(&self, operator: OperatorId, route: Route) {
         self.routes[operator.index()].send_replace(route);
+    }
+
+    pub fn set_lying_relay(&self, relay: Option<Arc<LyingRelay>>) {
+        self.lying_relay.send_replace(relay);
+    }
+
+    pub async fn wait_for_honest_relays(&self) {
+        self.lying_relay.subscribe().wait_for(Option::is_none).await.expect("self holds the sender");
     }
 
     pub fn get_query_counts(&self) -> QueryCounts {
@@ -105,6 +120,10 @@ impl ClientRoutes {
 
     pub fn count_lost_handshakes(&self) -> u64 {
         self.lost_handshake_count.load(Ordering::Relaxed)
+    }
+
+    fn find_lying_relay(&self, base_url: &str) -> Option<Arc<LyingRelay>> {
+        self.lying_relay.borrow().clone().filter(|relay| relay.is_serving(base_url))
     }
 
     fn resolve_endpoint<'a>(&'a self, route: &'a Route, endpoint: &'a str) -> &'a str {
@@ -185,9 +204,11 @@ impl Transport for RoutedTransport {
         request: Request<Bytes>,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        let lying_relay = self.routes.find_lying_relay(base_url);
         if request.uri().path() == RELAYED_QUERY_PATH {
-            // Opening every member's shares would take as much CPU time as the operators need for it.
-            self.routes.record_sealed_query(request.body().clone(), 1);
+            // Opening every member's shares takes as much CPU time as the operators need for it, so it is kept for lies.
+            let opened_member_count = if lying_relay.is_some() { QUORUM_SIZE } else { 1 };
+            self.routes.record_sealed_query(request.body().clone(), opened_member_count);
         }
         let sent_at = Instant::now();
         let first_sent_at = *self.first_relay_request_time.get_or_init(|| sent_at);
@@ -195,15 +216,22 @@ impl Transport for RoutedTransport {
             if self.routes.routes.iter().any(|route| *route.borrow() == Route::LosesFirstHandshake) {
                 self.routes.lose_handshake(sent_at, first_sent_at).await?;
             }
-            self.inner.fetch_from_relay(base_url, request, max_reply_bytes).await
+            let Some(relay) = lying_relay else {
+                return self.inner.fetch_from_relay(base_url, request, max_reply_bytes).await;
+            };
+            let (reader, routes, transport) = (&self.reader, &*self.routes, &*self.inner);
+            relay.handle_request(RelayCall { reader, routes, transport, base_url, request, max_reply_bytes }).await
         })
     }
 
     fn count_relay_bytes(&self, base_url: &str) -> u64 {
-        self.inner.count_relay_bytes(base_url)
+        let trickled_bytes =
+            self.routes.find_lying_relay(base_url).map_or(0, |relay| relay.count_trickled_bytes(&self.reader));
+        self.inner.count_relay_bytes(base_url) + trickled_bytes
     }
 
     fn update_trust(&self, trust: &Trust) {
+        self.reader.root_serials.lock().push((trust.root.serial, Instant::now()));
         self.inner.update_trust(trust);
     }
 

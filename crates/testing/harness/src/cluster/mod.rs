@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tpir_bench::load::{Generator, LoadOptions};
-use tpir_client::{Client, ClientFactory, ClientOptions};
+use tpir_client::{Client, ClientFactory, ClientOptions, HttpTransport};
 use tpir_deploy::Role;
 use tpir_deploy::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
 use tpir_deploy::local::Cluster;
@@ -184,8 +184,13 @@ impl TestCluster {
 
     /// Returns a new client that is subject to the injected faults.
     pub fn create_reader(&self, options: ClientOptions) -> Result<Client> {
-        let transport = Arc::new(self.client_factory.create_transport(Arc::default()));
+        let transport = Arc::new(self.create_plain_transport());
         Ok(self.client_factory.create_client(self.client_routes.create_wrapper()(transport), options)?)
+    }
+
+    /// Returns a reader's transport that bypasses the injected faults.
+    pub fn create_plain_transport(&self) -> HttpTransport {
+        self.client_factory.create_transport(Arc::default())
     }
 
     /// Fails unless a new reader that may not take the direct path gets an answer. Does nothing without relays.

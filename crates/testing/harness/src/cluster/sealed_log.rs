@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use tpir_protocol::relay::RelayedQuery;
 use tpir_table::{Hash, MatrixId};
 
-/// A prefix of an encapsulated key or of a pad. It is too long for a collision by chance.
+/// A prefix of an encapsulated key, or a block of a pad. It is too long for a collision by chance.
 type Fingerprint = [u8; 16];
 
 #[derive(Default)]
 pub struct SealedLog {
     encapsulated_keys: HashSet<Fingerprint>,
+    pads: HashSet<Fingerprint>,
     /// The ciphertext and answer sizes, by the public fields that must determine them.
     sizes: HashMap<(Hash, MatrixId, bool, u8), (usize, u32)>,
     violation_counts: BTreeMap<&'static str, u64>,
@@ -31,6 +32,13 @@ impl SealedLog {
         }
     }
 
+    /// Each block of `pad` counts, so that a shifted or periodic pad is found too. So is a part of an answer without a pad.
+    pub fn record_pad(&mut self, pad: &[u8]) {
+        if pad.as_chunks().0.iter().filter(|&&block| !self.pads.insert(block)).count() > 0 {
+            self.record_violation("pads were reused");
+        }
+    }
+
     /// `description` follows the count in the report.
     pub fn record_violation(&mut self, description: &'static str) {
         *self.violation_counts.entry(description).or_default() += 1;
@@ -42,7 +50,7 @@ impl SealedLog {
 }
 
 fn take_fingerprint(bytes: &[u8]) -> Fingerprint {
-    *bytes.first_chunk().expect("ciphertexts and answers are longer than a fingerprint")
+    *bytes.first_chunk().expect("a ciphertext is longer than a fingerprint")
 }
 
 #[cfg(test)]
@@ -63,6 +71,18 @@ mod tests {
             log.record_query(&RelayedQuery { context, answer_bytes: 64, needs_view: false, members });
         }
         log.describe_violations()
+    }
+
+    #[test]
+    fn a_pad_may_share_no_block_with_itself_or_another() {
+        let mut log = SealedLog::default();
+        let mut record_blocks = |bytes: [u8; 2]| {
+            log.record_pad(bytes.map(|byte| [byte; 16]).as_flattened());
+            log.describe_violations()
+        };
+        assert!(record_blocks([1, 2]).is_empty() && record_blocks([3, 4]).is_empty());
+        assert_eq!(record_blocks([5, 1]), ["1 pads were reused"]);
+        assert_eq!(record_blocks([0, 0]), ["2 pads were reused"]);
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod memory;
 mod migration;
 pub mod owner;
 pub mod power_loss;
+mod relay_lie;
 pub mod retry;
 mod rotation;
 mod state_files;
@@ -34,6 +35,7 @@ use crate::cluster::client_routes::Route;
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
 use crate::liar::{Liar, Lie};
+use crate::lying_relay::RelayLie;
 use crate::proxy::impersonate_operator;
 use crate::random::SeededRng;
 
@@ -44,6 +46,7 @@ pub enum NodeId {
     Mirror(OperatorId),
     /// The index is `replica * shard_count + shard`.
     Scan(OperatorId, usize),
+    Relay(usize),
 }
 
 pub const LEADER: NodeId = NodeId::Publisher(0);
@@ -121,6 +124,13 @@ pub enum Fault {
         lie: Lie,
         coalition: Vec<OperatorId>,
     },
+    /// The first `relay_count` relays lie to readers.
+    RelayLie {
+        lie: RelayLie,
+        relay_count: usize,
+    },
+    /// The owner publishes a root document that revokes the node's certificate, which has just been renewed.
+    RevokeCertificate(NodeId),
 }
 
 /// Injects the faults of one episode.
@@ -207,6 +217,10 @@ impl Injector<'_> {
             Fault::RotateKeys { revoked_nodes } => {
                 rotation::rotate_keys(cluster, &revoked_nodes.map(|id| self.get_node(id)), duration).await
             }
+            Fault::RevokeCertificate(id) => rotation::revoke_certificate(cluster, self.get_node(id)).await,
+            Fault::RelayLie { lie, relay_count } => {
+                relay_lie::run_lying_relay(cluster, lie, relay_count, duration).await
+            }
             Fault::Import(parameters) => import::run_import(cluster, parameters, duration).await,
             Fault::Revert(parameters) => import::run_revert(cluster, parameters).await,
             Fault::Upgrade => maintenance::upgrade_nodes(cluster, duration).await,
@@ -244,6 +258,7 @@ impl Injector<'_> {
             NodeId::Publisher(offset) => (self.leader_index + offset) % PUBLISHER_COUNT,
             NodeId::Mirror(operator) => self.cluster.find_nodes(operator, Role::Mirror)[0],
             NodeId::Scan(operator, index) => self.cluster.find_nodes(operator, Role::Scan)[index],
+            NodeId::Relay(index) => self.cluster.find_relays()[index],
         }
     }
 
@@ -346,6 +361,9 @@ impl Fault {
             Self::BlockClients(_) => "clients blocked".into(),
             Self::Lag(..) => "lag".into(),
             Self::Lie { lie, .. } => format!("lie {lie:?}"),
+            Self::RelayLie { lie: RelayLie::Collusion(_), .. } => "relay lie Collusion".into(),
+            Self::RelayLie { lie, .. } => format!("relay lie {lie:?}"),
+            Self::RevokeCertificate(_) => "certificate revocation".into(),
         }
     }
 }
@@ -356,6 +374,7 @@ impl NodeId {
             Self::Publisher(_) => Role::Publisher,
             Self::Mirror(_) => Role::Mirror,
             Self::Scan(..) => Role::Scan,
+            Self::Relay(_) => Role::Relay,
         }
     }
 }
@@ -366,6 +385,7 @@ impl std::fmt::Debug for NodeId {
             Self::Publisher(offset) => write!(formatter, "leader+{offset}"),
             Self::Mirror(operator) => write!(formatter, "mirror-{operator}"),
             Self::Scan(operator, index) => write!(formatter, "scan-{operator}-{index}"),
+            Self::Relay(index) => write!(formatter, "relay-{index}"),
         }
     }
 }

@@ -70,6 +70,13 @@ pub async fn rotate_keys(cluster: &TestCluster, revoked_nodes: &[&NodeProcess], 
     Ok(())
 }
 
+/// Renews the certificate of `node`, and publishes a root document that revokes the previous one.
+pub async fn revoke_certificate(cluster: &TestCluster, node: &NodeProcess) -> Result<()> {
+    replace_certificate(cluster, node, 0).await?;
+    let serial = publish_root(cluster).await?;
+    wait_for_root_serial(node, serial).await
+}
+
 pub(super) async fn rotate_root_key(cluster: &TestCluster) -> Result<()> {
     run_owner_command(cluster, &["rotate-root-key", "--new-root-key", "next-root.key"]).await?;
     Ok(fs::rename(cluster.layout.directory.join("next-root.key"), get_key_directory(cluster).join(ROOT_KEY))?)

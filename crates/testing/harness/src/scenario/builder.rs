@@ -170,7 +170,7 @@ impl Builder<'_> {
     }
 
     /// Adds a two-way partition, a one-way partition or a delay between `sources` and `targets`.
-    fn add_link_fault(&mut self, mut sources: Vec<NodeId>, mut targets: Vec<NodeId>) {
+    pub fn add_link_fault(&mut self, mut sources: Vec<NodeId>, mut targets: Vec<NodeId>) {
         let span = self.choose_span();
         if self.rng.random() {
             std::mem::swap(&mut sources, &mut targets);

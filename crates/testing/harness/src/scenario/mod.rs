@@ -6,6 +6,7 @@ mod maintenance;
 mod migration;
 mod recovery;
 mod relayout;
+mod relays;
 mod rotation;
 
 use std::time::Duration;
@@ -149,6 +150,24 @@ pub enum Scenario {
     ForeignHistory,
     /// Every process loses power, with torn writes and lost directory entries
     TornWrites,
+    /// One or both relays corrupt views, parts and answers, or report false failures
+    RelayLies,
+    /// The relays replay answers and views to readers, and sealed queries to operators
+    RelayReplay,
+    /// The relays offer their own keys, or one operator's as another's
+    RelayKeySwap,
+    /// The owner revokes a certificate, and the relays withhold that root document until its predecessor's keys expire
+    RelayWithheldRoot,
+    /// One or both relays reply late, a byte at a time or never
+    RelayStall,
+    /// The relays refuse every lookup, with status 429 and then as overloaded
+    RelayRefusals,
+    /// One or both relays are paused, then terminated and then killed, while two operators have faults
+    RelayLoss,
+    /// The relays' links to three to seven operators are blocked or slow, while readers still reach those
+    RelayPartition,
+    /// The relays share the keys of three operators, steer readers to them and offer their keys as the others'
+    RelayCollusion,
 }
 
 impl Scenario {
@@ -158,7 +177,7 @@ impl Scenario {
         match self {
             AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases
             | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled | RotationAllKilled | UpgradeAllKilled
-            | TornWrites => Duration::MAX,
+            | TornWrites | RelayRefusals => Duration::MAX,
             Overload => Duration::from_secs_f64(OVERLOAD_SECONDS + LOAD_RECOVERY_SECONDS),
             AllPaused => Duration::from_secs_f64(MAX_SCAN_PAUSE_SECONDS + LOAD_RECOVERY_SECONDS),
             RecoveryLiveness | WithheldVersion => recovery::RECOVERY_DEADLINE,
@@ -174,6 +193,7 @@ impl Scenario {
             | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars | Rotation | Upgrade | Overload | AllPaused
             | FalseAdvice | Suspension | LostHandshakes | DuplicateIndex => Duration::ZERO,
             RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
+            _ if self.needs_relays() => Duration::ZERO,
             _ => Duration::MAX,
         }
     }
@@ -191,6 +211,7 @@ impl Scenario {
                     | Upgrade
                     | UpgradeAllKilled
                     | OperatorReplacement
+                    | RelayWithheldRoot
             )
     }
 
@@ -204,9 +225,28 @@ impl Scenario {
         self.is_migration() || matches!(self, Self::Upgrade | Self::UpgradeAllKilled)
     }
 
+    /// Returns whether the scenario's readers go through relays even without `--relayed`.
+    pub fn needs_relays(self) -> bool {
+        use Scenario::*;
+        matches!(
+            self,
+            RelayLies
+                | RelayReplay
+                | RelayKeySwap
+                | RelayWithheldRoot
+                | RelayStall
+                | RelayRefusals
+                | RelayLoss
+                | RelayPartition
+                | RelayCollusion
+        )
+    }
+
     pub fn supports_shape(self, shape: Shape) -> bool {
         match self {
             Self::ReplicaLoss => shape.replica_count > 1,
+            // Only a search has several pads under one nonce.
+            Self::RelayReplay | Self::RelayCollusion => shape.is_text,
             Self::DiskFaults => shape.record_count > 0,
             Self::MatrixBitFlip => !shape.is_text && shape.record_count * shape.value_bytes >= MIN_BIT_FLIP_TABLE_BYTES,
             _ => true,
@@ -270,6 +310,7 @@ pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -
         Scenario::Migration => migration::add_operator_faults(&mut builder, &operators),
         Scenario::MigrationOldSource => migration::add_old_source(&mut builder, &operators),
         Scenario::MigrationAllKilled => migration::add_total_outage(&mut builder, &operators),
+        _ if scenario.needs_relays() => relays::add_relay_faults(&mut builder, scenario, &operators),
         _ if scenario.get_lookup_outage().is_zero() => add_tolerated_faults(&mut builder, scenario, &operators, span),
         _ => add_excessive_faults(&mut builder, scenario, &operators, span),
     }
