@@ -12,6 +12,8 @@ use tpir_table::{
 use crate::codec::deserialize_bounded;
 use crate::sealing::{Announcement, CertifiedKey, MAX_SHARE_COUNT, PadNonce, QueryContext, SealedQuery};
 
+/// Starts every path of a lookup.
+pub const RELAY_PATH_PREFIX: &str = "/v1/relay/";
 /// `GET`, answered with a [`ViewReply`] without parts. See [`get_complete_view_path`] for one with parts.
 pub const VIEW_PATH: &str = "/v1/relay/view";
 /// `GET` of this prefix and a part's hash in hexadecimal, answered with the part or with status 410.

@@ -53,9 +53,11 @@ pub enum LinkRequest<'a> {
 /// From the scan server. The order of the variants is part of the wire format.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum LinkReply<'a> {
-    /// `credit` is the number of shares that the relay may have outstanding on this link.
     Heartbeat {
+        /// The number of shares that the relay may have outstanding on this link.
         credit: u32,
+        /// The time that the shares of all links need, as a percentage of the server's `max_backlog_ms`.
+        backlog_percent: u8,
     },
     /// Sent when the link opens, and after each change. So are the next two.
     Status(ReplicaStatus),

@@ -20,13 +20,13 @@ use tower_http::cors::{Any, CorsLayer};
 use tower_http::timeout::TimeoutBody;
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::QUERY_PATH;
-use tpir_protocol::relay::{MAX_RELAYED_QUERY_BYTES, RELAYED_QUERY_PATH};
+use tpir_protocol::relay::{MAX_RELAYED_QUERY_BYTES, RELAY_PATH_PREFIX, RELAYED_QUERY_PATH};
 use tpir_transport::{ClientId, SocketDriver};
 
 use crate::activity::{ConnectionActivity, TrackedBody};
 use crate::buffer_budget::ConnectionUsage;
 use crate::certificates::ClientKind;
-use crate::client_limiter::ClientLimiter;
+use crate::client_limiter::{ClientLimiter, LimitExceeded};
 use crate::client_policy::ClientPolicies;
 use crate::connection_table::ConnectionSlot;
 use crate::gate::GatePass;
@@ -133,7 +133,7 @@ impl HttpService {
             if let ClientKind::Peer(_, key) = kind {
                 request.extensions_mut().insert(key);
             }
-            let refusal = self.admit_request(source, &mut request);
+            let refusal = self.admit_request(source, pass.as_ref(), &mut request);
             let pass = pass.as_ref().filter(|_| refusal.is_none());
             request
                 .extensions_mut()
@@ -171,12 +171,20 @@ impl HttpService {
     }
 
     /// Adds the client's id to `request`, or returns the reply that refuses it.
-    fn admit_request(&self, source: ClientSource, request: &mut Request<Incoming>) -> Option<Box<Response>> {
+    fn admit_request(
+        &self,
+        source: ClientSource,
+        pass: Option<&GatePass>,
+        request: &mut Request<Incoming>,
+    ) -> Option<Box<Response>> {
         let client = match self.proxies.identify_request(source, request.headers()) {
             Ok(client) => client,
             Err(rejection) => return Some(rejection.into_response().into()),
         };
         request.extensions_mut().insert(client);
+        if pass.is_some_and(GatePass::refuses_requests) && request.uri().path().starts_with(RELAY_PATH_PREFIX) {
+            return Some(LimitExceeded.into_response().into());
+        }
         Some(self.client_limiter.as_ref()?.admit_request(client, request).err()?.into_response().into())
     }
 }

@@ -20,9 +20,22 @@ const HANDSHAKE_BYTES: usize = 6000;
 /// Admitting a connection also admits one visit on it, since shedding that would waste the handshake.
 const VISIT_DURATION: Duration = Duration::from_secs(10);
 const MAX_VISIT_REQUEST_COUNT: u32 = 12;
+/// The requests on a shed connection are refused for this long, which is the `Retry-After` of the refusal.
+const REFUSAL_DURATION: Duration = Duration::from_secs(1);
+
+/// How a server sheds new connections.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SheddingMode {
+    /// Resets those that every operator resets, before the handshake.
+    Reset,
+    /// Refuses the requests of random ones, and resets them only if it cannot afford their handshakes. A browser cannot tell
+    /// a reset from a dead relay, and would take its lookup to the operators, where it costs several times as much.
+    Refuse,
+}
 
 pub(crate) struct Gate {
     controller: Arc<Mutex<LoadController>>,
+    mode: SheddingMode,
     start_permits: Semaphore,
     /// Paces the replies to anonymous clients.
     pub egress: Arc<Egress>,
@@ -32,16 +45,17 @@ pub(crate) struct Gate {
 pub(crate) struct GatePass {
     pub client: ClientId,
     controller: Arc<Mutex<LoadController>>,
-    fraction: f64,
+    /// `None` if the connection is shed.
+    fraction: Option<f64>,
     accepted_at: Instant,
     request_count: AtomicU32,
     has_query: AtomicBool,
 }
 
 impl Gate {
-    pub fn new(controller: Arc<Mutex<LoadController>>, egress: Arc<Egress>) -> Self {
+    pub fn new(controller: Arc<Mutex<LoadController>>, egress: Arc<Egress>, mode: SheddingMode) -> Self {
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { controller, start_permits: Semaphore::new(MAX_STARTING_COUNT * thread_count), egress }
+        Self { controller, mode, start_permits: Semaphore::new(MAX_STARTING_COUNT * thread_count), egress }
     }
 
     /// Runs until dropped.
@@ -69,13 +83,18 @@ impl Gate {
 
     pub fn admit_connection(&self, client: ClientId, tcp_info: TcpInfo, now: Instant) -> Option<GatePass> {
         let mut controller = self.controller.lock();
-        let started_at = SystemTime::now() - estimate_connection_age(tcp_info, controller.get_link_delay());
+        let started_at = match self.mode {
+            SheddingMode::Reset => SystemTime::now() - estimate_connection_age(tcp_info, controller.get_link_delay()),
+            // Relays need not agree, and bursts at the same phase would only queue at the operators.
+            SheddingMode::Refuse => SystemTime::UNIX_EPOCH + Duration::from_micros(rand::random::<u32>().into()),
+        };
         // The TCP handshake has crossed the link's queue. Connections that are shed thus keep measuring it.
         if !tcp_info.round_trip.is_zero() {
             controller.record_round_trip(client, tcp_info.round_trip, None, now);
         }
-        let fraction = controller.admit_connection(started_at, now)?;
-        Some(GatePass {
+        let fraction = controller.admit_connection(started_at, now);
+        let is_refused = || self.mode == SheddingMode::Refuse && rand::random_bool(controller.compute_spare_fraction());
+        (fraction.is_some() || is_refused()).then(|| GatePass {
             client,
             controller: self.controller.clone(),
             fraction,
@@ -107,18 +126,25 @@ fn estimate_connection_age(tcp_info: TcpInfo, link_delay: Duration) -> Duration 
 }
 
 impl GatePass {
+    /// Returns whether the connection has been shed so recently that its requests must be refused.
+    pub fn refuses_requests(&self) -> bool {
+        self.fraction.is_none() && self.accepted_at.elapsed() < REFUSAL_DURATION
+    }
+
     pub fn record_request(&self, is_query: bool, socket: &SocketDriver) -> GateFraction {
         let now = Instant::now();
-        let is_first_visit = now < self.accepted_at + VISIT_DURATION
+        let is_first_visit = self.fraction.is_some()
+            && now < self.accepted_at + VISIT_DURATION
             && self.request_count.fetch_add(1, Relaxed) < MAX_VISIT_REQUEST_COUNT;
         // A new connection's smoothed round trip is still near that of its handshake, and would hide a queue that has grown.
         if !is_first_visit && let Some(info) = socket.read_tcp_info() {
             self.controller.lock().record_round_trip(self.client, info.round_trip, Some(info.min_round_trip), now);
         }
-        if is_first_visit && is_query && self.has_query.swap(true, Relaxed) {
-            self.controller.lock().record_further_query(self.fraction, now);
+        let fraction = self.fraction.filter(|_| is_first_visit);
+        if let Some(fraction) = fraction.filter(|_| is_query && self.has_query.swap(true, Relaxed)) {
+            self.controller.lock().record_further_query(fraction, now);
         }
-        GateFraction(is_first_visit.then_some(self.fraction))
+        GateFraction(fraction)
     }
 }
 
@@ -139,7 +165,7 @@ mod tests {
     fn measure_link_delay(delivered_bytes_per_second: impl Fn(u32) -> u64) -> Duration {
         let (start, interval) = (Instant::now(), 25 * MILLISECOND);
         let controller = Arc::new(Mutex::new(LoadController::new(LoadController::DEFAULT_MAX_DELAY, start)));
-        let gate = Gate::new(controller.clone(), Arc::default());
+        let gate = Gate::new(controller.clone(), Arc::default(), SheddingMode::Reset);
         for index in 0..400 {
             let tcp_info = create_tcp_info(if index < 40 { 50 } else { 1050 } * MILLISECOND);
             gate.admit_connection(ClientId::from_name(index), tcp_info, start + index * interval);
@@ -153,6 +179,25 @@ mod tests {
         assert!(measure_link_delay(|_| 1_000_000) > 900 * MILLISECOND);
         // Shedding has emptied the link, so these clients are merely farther away.
         assert_eq!(measure_link_delay(|second| if second < 2 { 1_000_000 } else { 10_000 }), Duration::ZERO);
+    }
+
+    #[tokio::test]
+    async fn a_relay_refuses_the_connections_that_it_sheds_and_resets_them_only_if_its_own_threads_are_late() {
+        for (mode, run_queue_delay_ms, expects_reset) in
+            [(SheddingMode::Refuse, 0, false), (SheddingMode::Refuse, 100, true), (SheddingMode::Reset, 0, true)]
+        {
+            let start = Instant::now();
+            let controller = Arc::new(Mutex::new(LoadController::new(LoadController::DEFAULT_MAX_DELAY, start)));
+            let gate = Gate::new(controller.clone(), Arc::default(), mode);
+            let passes = Vec::from_iter((0..3000).map(|index| {
+                let now = start + index * MILLISECOND;
+                controller.lock().record_query(0, GateFraction(Some(1.0)), 1000 * MILLISECOND, now);
+                controller.lock().record_run_queue_delay(run_queue_delay_ms * MILLISECOND, now);
+                gate.admit_connection(ClientId::from_name(index), TcpInfo::default(), now)
+            }));
+            let refused_count = passes[2000..].iter().flatten().filter(|pass| pass.refuses_requests()).count();
+            assert!(if expects_reset { refused_count == 0 } else { refused_count > 900 }, "{refused_count}");
+        }
     }
 
     #[test]

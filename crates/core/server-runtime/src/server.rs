@@ -16,14 +16,14 @@ use tokio_util::task::TaskTracker;
 use tpir_transport::tls::PEER_SERVER_NAME;
 use tpir_transport::{BufferedSocket, ClientId, SocketDriver, read_tcp_info};
 
-use crate::Limits;
 use crate::certificates::{Access, Certificates, ClientKind};
 use crate::client_limiter::{ConnectionReservation, LimitExceeded};
 use crate::connection::{CloseReason, HttpService};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
-use crate::gate::{Gate, GatePass};
+use crate::gate::{Gate, GatePass, SheddingMode};
 use crate::monitoring::{ConnectionMetrics, Monitoring};
 use crate::trusted_proxy::{ClientSource, read_proxy_header};
+use crate::{Limits, PeerIdentity};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -110,10 +110,12 @@ impl Server {
         max_connections: usize,
     ) -> Self {
         let metrics = monitoring.connection_metrics.clone();
+        let is_relay = certificates.own_identity == PeerIdentity::Relay;
+        let shedding_mode = if is_relay { SheddingMode::Refuse } else { SheddingMode::Reset };
         Self {
             connection_tasks: TaskTracker::new(),
             anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
-            gate: Gate::new(monitoring.load_controller.clone(), monitoring.egress.clone()),
+            gate: Gate::new(monitoring.load_controller.clone(), monitoring.egress.clone(), shedding_mode),
             reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
             socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
             service,
@@ -163,6 +165,9 @@ impl Server {
             self.metrics.rejected.inc();
             return;
         };
+        if matches!(&admission, Admission::AnyClient(_, pass) if pass.refuses_requests()) {
+            self.metrics.rejected.inc();
+        }
         // After an admission, this waits only for tasks that are already closing their sockets.
         let mut socket_permit = self.socket_permits.clone().acquire_owned().await.ok();
         let server = self.clone();

@@ -11,7 +11,7 @@ use rustix::process::{Resource, getrlimit};
 use tpir_device::DeviceName;
 use tpir_files::sync_directory;
 use tpir_kernel::Kernel;
-use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::feed::Shard;
 use tpir_server_runtime::Limits;
@@ -229,14 +229,17 @@ fn write_nodes(directory: &Path, options: &ClusterOptions, nodes: Vec<(Process, 
     {
         write_text(&directory.join(name), &read_text(&owner_directory.join(name))?, mode)?;
     }
-    let browser_server_count = nodes.iter().filter(|(_, node)| node.plaintext_listen.is_some()).count();
+    // A relay holds the connections of readers who would otherwise have one at each of five operators.
+    let get_weight = |role| if role == Role::Relay { QUORUM_SIZE } else { 1 };
+    let browser_servers = nodes.iter().filter(|(_, node)| node.plaintext_listen.is_some());
+    let total_weight = browser_servers.map(|(process, _)| get_weight(process.role)).sum();
     let write_node = |(process, node): (Process, NodeOptions)| {
         let needs_chain = options.has_browser_tls && node.plaintext_listen.is_some();
         let certificate = node.certificate.clone();
         create_node_directory(&process.directory, node)?;
         if needs_chain {
             install_benchmark_chain(&process.directory, process.role, &certificate)?;
-            let max_connections = compute_browser_connection_limit(browser_server_count);
+            let max_connections = compute_browser_connection_limit(get_weight(process.role), total_weight);
             append_config(
                 &process.get_config_file(),
                 &format!("[node.limits]\nmax_connections = {max_connections}\n"),
@@ -248,9 +251,10 @@ fn write_nodes(directory: &Path, options: &ClusterOptions, nodes: Vec<(Process, 
 }
 
 /// Returns a `max_connections` at which one load generator on this host can hold every server's connections.
-fn compute_browser_connection_limit(server_count: usize) -> u64 {
+fn compute_browser_connection_limit(weight: usize, total_weight: usize) -> u64 {
     let open_file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    (open_file_limit / 4 * 3 / server_count as u64).clamp(1, Limits::default().max_connections.get().into())
+    (open_file_limit / 4 * 3 / total_weight as u64 * weight as u64)
+        .clamp(1, Limits::default().max_connections.get().into())
 }
 
 /// Moves nothing if any name already exists in `target_directory`.

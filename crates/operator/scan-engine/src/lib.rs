@@ -42,6 +42,7 @@ pub use engine::Engine;
 pub use matrix::ScanMatrix;
 pub use memory::InsufficientMemory;
 pub use part::{PartLayout, Product};
+pub use query_cost::MEMORY_BOUND_BATCH_COST;
 pub use settings::EngineSettings;
 pub use version::MatrixVersion;
 pub use writer::{MatrixLoader, MatrixWriter};

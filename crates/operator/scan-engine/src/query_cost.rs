@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// A batch of this many binary queries takes about as long as reading the matrix, so a smaller one is no faster.
-pub(crate) const MEMORY_BOUND_BATCH_COST: usize = 128;
+pub const MEMORY_BOUND_BATCH_COST: usize = 128;
 /// One pass counts as at most this many times the estimate, so that a pause of the process sheds no load.
 const MAX_COST_INCREASE: u32 = 2;
 

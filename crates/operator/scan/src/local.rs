@@ -72,7 +72,7 @@ impl LocalShard {
     }
 
     /// Returns the cost of one more query, and the time that the queries in progress need.
-    fn measure_scan(&self) -> (Duration, Duration) {
+    pub fn measure_scan(&self) -> (Duration, Duration) {
         let scan = self.read_table(|table| {
             let query_cost = table.layouts.back().map(|layout| layout.matrices.records.get_query_cost());
             (query_cost.unwrap_or_default(), table.iterate_matrices().map(|matrix| matrix.estimate_delay()).sum())

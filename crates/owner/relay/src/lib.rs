@@ -3,6 +3,7 @@
 //!
 //! It stores nothing, and sees only ciphertext. `docs/relay.md` describes the design.
 
+mod admission;
 mod audit;
 mod avoidance;
 mod config;
@@ -22,6 +23,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::Instant;
 use tpir_server_runtime::{Node, PeerIdentity};
 
+use crate::admission::Admission;
 use crate::audit::Sampler;
 pub use crate::config::{Config, RelaySettings};
 use crate::metrics::Metrics;
@@ -61,13 +63,15 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
     let views = publisher.get_views();
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(operators.clone().maintain_links(node.clone())));
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(publisher.publish_views()));
+    let admission = Admission::new(operators.clone(), node.load_controller().clone());
+    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(admission.clone().monitor_backlog()));
 
     let relay = Relay {
         operators,
         views: views.clone(),
         metrics,
         sampler: Sampler::new(Instant::now()),
-        load_controller: node.load_controller().clone(),
+        admission,
         query_memory: QueryMemory::new(settings.max_query_memory_mib),
         accepts_injected_faults: settings.accepts_injected_faults,
     };

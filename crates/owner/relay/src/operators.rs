@@ -163,13 +163,17 @@ impl Operator {
         best.ok_or(failure)
     }
 
-    /// Returns whether some replica that is not silent serves a version and has credit for `share_count` shares.
-    pub fn has_capacity(&self, share_count: u8) -> bool {
+    /// Returns the backlog of the replica that is likeliest to get the next query, or `None` if none serves and replies.
+    pub fn find_backlog_percent(&self, now: Instant) -> Option<u8> {
         let links = self.links.load();
-        let mut states = links.iter().filter_map(|link| link.lock_state());
-        states.any(|state| {
-            !state.is_silent() && state.get_newest_version().is_some() && state.has_credit(share_count, None)
-        })
+        let states = links.iter().filter_map(|link| link.lock_state());
+        let serving = states.filter(|state| !state.is_silent() && state.get_newest_version().is_some());
+        let backlogs = serving.map(|state| {
+            let backlog_percent =
+                if state.has_credit(1, None) { state.backlog_percent } else { state.backlog_percent.max(100) };
+            (state.status.is_draining || state.is_avoided(now), backlog_percent)
+        });
+        backlogs.min().map(|(_, backlog_percent)| backlog_percent)
     }
 
     pub fn record_first_transmission(&self) {

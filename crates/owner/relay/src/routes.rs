@@ -8,18 +8,17 @@ use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tpir_pir::{MAX_FAULT_COUNT, OperatorSet};
 use tpir_protocol::encode;
 use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::relay::{
     MAX_RELAYED_QUERY_BYTES, PART_PATH_PREFIX, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply,
     VIEW_PATH, get_complete_view_path,
 };
-use tpir_server_runtime::{GateFraction, LoadController, Rejection, decode_request, read_request};
+use tpir_server_runtime::{GateFraction, Rejection, decode_request, read_request};
 use tpir_table::{Hash, MatrixId, VerifiedManifest};
 use tpir_transport::ClientId;
 
+use crate::admission::Admission;
 use crate::audit::{Sampler, sample_query};
 use crate::forwarding::{CombinedAnswer, ForwardingFailure, forward_query};
 use crate::metrics::Metrics;
@@ -38,8 +37,7 @@ pub(crate) struct Relay {
     pub views: Arc<Views>,
     pub metrics: Metrics,
     pub sampler: Sampler,
-    /// Sheds new connections when the relay's own threads or link are the bottleneck.
-    pub load_controller: Arc<Mutex<LoadController>>,
+    pub admission: Arc<Admission>,
     pub query_memory: QueryMemory,
     pub accepts_injected_faults: bool,
 }
@@ -82,10 +80,11 @@ async fn handle_query(
     let query: RelayedQuery = decode_request(&body)?;
     query.validate().map_err(|reason| (StatusCode::BAD_REQUEST, reason.into()))?;
     let received_at = Instant::now();
-    relay.load_controller.lock().record_query(rand::random(), gate_fraction, Duration::ZERO, received_at);
     // The sum and its encoding are in memory together.
     let memory_bytes = body.len() + 2 * query.answer_bytes as usize;
-    let result = if !has_known_geometry(&relay, &query) {
+    let result = if !relay.admission.admit_query(gate_fraction, received_at) {
+        None
+    } else if !has_known_geometry(&relay, &query) {
         // Another relay may have offered the reader a new layout. The reply's view tells it what this one serves.
         Some(Err(ForwardingFailure { is_version_refused: true, ..ForwardingFailure::default() }))
     } else if let Some(_reservation) = relay.query_memory.reserve_bytes(client, memory_bytes) {
@@ -97,11 +96,11 @@ async fn handle_query(
         Some(Ok(CombinedAnswer { nonces, sum })) => {
             relay.metrics.count_query("answered");
             relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
-            relay.load_controller.lock().record_answer(Instant::now());
+            relay.admission.record_answer(Instant::now());
             sample_query(&relay, &query, &faults);
             RelayedOutcome::Answer { nonces: nonces.clone(), sum }
         }
-        Some(Err(failure)) if !is_overloaded(&relay, failure, query.context.share_count) => {
+        Some(Err(failure)) if !(failure.is_overloaded && relay.admission.lacks_quorum(failure.operators)) => {
             relay.metrics.count_query("failed");
             RelayedOutcome::Failed { operators: failure.operators, is_version_refused: failure.is_version_refused }
         }
@@ -120,13 +119,6 @@ fn has_known_geometry(relay: &Relay, query: &RelayedQuery) -> bool {
     let is_match =
         |manifest: &VerifiedManifest| matches_geometry(query, manifest.matrices[query.context.matrix].geometry);
     relay.views.get_current().recent_manifests.iter().any(is_match)
-}
-
-/// Two operators cannot make the relay shed a lookup: the reader then tries a quorum without them.
-fn is_overloaded(relay: &Relay, failure: &ForwardingFailure, share_count: u8) -> bool {
-    let lacks_capacity =
-        |id| failure.operators.contains(id) || !relay.operators.get_operator(id).has_capacity(share_count);
-    failure.is_overloaded && OperatorSet::ALL.filter(lacks_capacity).len() > MAX_FAULT_COUNT
 }
 
 fn parse_injected_faults(relay: &Relay, headers: &HeaderMap) -> Result<InjectedFaults, Rejection> {

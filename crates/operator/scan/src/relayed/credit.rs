@@ -7,12 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tpir_protocol::sealing::MAX_SHARE_COUNT;
-use tpir_scan_engine::CountGuard;
+use tpir_scan_engine::{CountGuard, MEMORY_BOUND_BATCH_COST};
 
-/// The credit of all links together takes this fraction of `max_backlog_ms` to answer.
-const DELAY_FRACTION: f64 = 0.6;
-/// Opening a query and sending its answer take about this long, whatever the size of the matrix.
-const QUERY_OVERHEAD: Duration = Duration::from_micros(100);
+/// The I/O threads need about this long for each query, whatever the size of the matrix.
+const QUERY_OVERHEAD: Duration = Duration::from_micros(50);
 /// A relay acts on an older grant, and resends late queries, so a link may exceed its grant by this factor.
 const TOLERANCE_FACTOR: usize = 2;
 
@@ -40,6 +38,11 @@ impl CreditPool {
         Arc::new(Self { max_delay, link_count: Arc::default(), pending_share_count: Arc::default() })
     }
 
+    /// Returns the number of shares that take `max_delay`. A smaller batch than the memory-bound one would be no faster.
+    fn compute_total_credit(&self, query_cost: Duration) -> usize {
+        (self.max_delay.div_duration_f64(query_cost + QUERY_OVERHEAD).round() as usize).max(MEMORY_BOUND_BATCH_COST)
+    }
+
     pub(super) fn add_link(self: &Arc<Self>) -> LinkCredit {
         LinkCredit {
             pool: self.clone(),
@@ -51,10 +54,15 @@ impl CreditPool {
 }
 
 impl LinkCredit {
+    /// Returns the part of the total credit that all links together use.
+    pub(super) fn compute_backlog_percent(&self, query_cost: Duration) -> u8 {
+        let percent = 100 * self.pool.pending_share_count.load(Relaxed) / self.pool.compute_total_credit(query_cost);
+        percent.try_into().unwrap_or(u8::MAX)
+    }
+
     /// Returns the link's new credit: an equal part of the total, or more if it uses what other links leave.
-    pub(super) fn update_grant(&self, scans_per_second: u32) -> u32 {
-        let share_seconds = f64::from(scans_per_second.max(1)).recip() + QUERY_OVERHEAD.as_secs_f64();
-        let total_count = (self.pool.max_delay.as_secs_f64() * DELAY_FRACTION / share_seconds) as usize;
+    pub(super) fn update_grant(&self, query_cost: Duration) -> u32 {
+        let total_count = self.pool.compute_total_credit(query_cost);
         let link_count = self.pool.link_count.load(Relaxed);
         let spare_count = total_count.saturating_sub(self.pool.pending_share_count.load(Relaxed));
         let borrowed_count =
@@ -80,7 +88,7 @@ mod tests {
     use super::*;
 
     /// With the overhead, a share then takes 1 ms, so the total is 240 shares.
-    const SCANS_PER_SECOND: u32 = 1112;
+    const QUERY_COST: Duration = Duration::from_micros(950);
 
     fn reserve_up_to(link: &LinkCredit, share_count: u32) -> Vec<ShareReservation> {
         (0..share_count).map_while(|_| link.reserve_shares(1)).collect()
@@ -88,21 +96,21 @@ mod tests {
 
     #[test]
     fn a_busy_link_borrows_unused_credit_but_cannot_take_the_part_of_another() {
-        let pool = CreditPool::new(Duration::from_millis(400));
+        let pool = CreditPool::new(Duration::from_millis(240));
         let (busy, idle) = (pool.add_link(), pool.add_link());
-        assert_eq!(busy.update_grant(SCANS_PER_SECOND), 120);
+        assert_eq!(busy.update_grant(QUERY_COST), 120);
         let mut reservations = reserve_up_to(&busy, 120);
-        assert_eq!(busy.update_grant(SCANS_PER_SECOND), 180);
+        assert_eq!((busy.update_grant(QUERY_COST), idle.compute_backlog_percent(QUERY_COST)), (180, 50));
         reservations.extend(reserve_up_to(&busy, 120));
-        assert_eq!([&busy, &idle].map(|link| link.update_grant(SCANS_PER_SECOND)), [120, 120]);
+        assert_eq!([&busy, &idle].map(|link| link.update_grant(QUERY_COST)), [120, 120]);
         drop((idle, reservations));
-        assert_eq!(busy.update_grant(SCANS_PER_SECOND), 240);
+        assert_eq!(busy.update_grant(QUERY_COST), 240);
     }
 
     #[test]
     fn a_link_that_ignores_its_credit_is_refused_at_twice_the_grant() {
-        let link = CreditPool::new(Duration::from_millis(400)).add_link();
-        link.update_grant(SCANS_PER_SECOND);
+        let link = CreditPool::new(Duration::from_millis(240)).add_link();
+        link.update_grant(QUERY_COST);
         let reservations = reserve_up_to(&link, 1000);
         assert_eq!(reservations.len(), 480);
         drop(reservations);

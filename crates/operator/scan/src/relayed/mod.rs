@@ -7,7 +7,7 @@ mod status;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
@@ -88,8 +88,9 @@ impl Link {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.silent_heartbeat_count.fetch_add(1, Relaxed) < MAX_SILENT_HEARTBEAT_COUNT {
             interval.tick().await;
-            let load = self.service.dispatcher.local.get_peer_load(Instant::now());
-            self.send_reply(&LinkReply::Heartbeat { credit: self.credit.update_grant(load.weight) });
+            let (query_cost, _) = self.service.dispatcher.local.measure_scan();
+            let backlog_percent = self.credit.compute_backlog_percent(query_cost);
+            self.send_reply(&LinkReply::Heartbeat { credit: self.credit.update_grant(query_cost), backlog_percent });
             status_sender.send_changes(&self.service, |reply| self.send_reply(reply));
         }
     }

@@ -117,7 +117,9 @@ impl Link {
         }
         state.missed_heartbeat_count = 0;
         match reply {
-            LinkReply::Heartbeat { credit } => state.credit = credit.min(MAX_CREDIT),
+            LinkReply::Heartbeat { credit, backlog_percent } => {
+                (state.credit, state.backlog_percent) = (credit.min(MAX_CREDIT), backlog_percent)
+            }
             LinkReply::Status(status) => state.status = status,
             LinkReply::Key(key) => state.announced_key = Some(key),
             LinkReply::Root(update) => {

@@ -55,6 +55,8 @@ pub(crate) struct LinkState {
     pub status: ReplicaStatus,
     pub announced_key: Option<AnnouncedKey>,
     pub latencies: PerMatrix<LatencyEstimate>,
+    /// See [`tpir_protocol::relay_link::LinkReply::Heartbeat`].
+    pub backlog_percent: u8,
     credit: u32,
     pending_share_count: u32,
     /// The part of `pending_share_count` that each public client holds. No entry is zero.
@@ -166,6 +168,7 @@ impl LinkState {
             status: ReplicaStatus::default(),
             announced_key: None,
             latencies: PerMatrix::default(),
+            backlog_percent: 0,
             credit: 0,
             pending_share_count: 0,
             client_share_counts: HashMap::new(),

@@ -1,0 +1,94 @@
+//! Admits or sheds whole lookups, by the operators' backlog and by the relay's own load.
+//!
+//! The node's load controller sees the backlog as the delay of each query. It sheds a new reader at its connection, before
+//! that has downloaded or sealed anything, and a connected one here.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_protocol::relay_link::HEARTBEAT_INTERVAL;
+use tpir_server_runtime::{GateFraction, LoadController};
+
+use crate::operators::Operators;
+
+/// An operator counts as overloaded from this backlog, at which its own controller starts to shed direct lookups.
+const OVERLOAD_PERCENT: u8 = 60;
+
+/// Each operator's backlog, in order of id. `None` for one that is down.
+type Backlogs = [Option<u8>; OPERATOR_COUNT];
+
+pub(crate) struct Admission {
+    operators: Arc<Operators>,
+    controller: Arc<Mutex<LoadController>>,
+    backlog_percent: AtomicU8,
+}
+
+impl Admission {
+    pub fn new(operators: Arc<Operators>, controller: Arc<Mutex<LoadController>>) -> Arc<Self> {
+        Arc::new(Self { operators, controller, backlog_percent: 0.into() })
+    }
+
+    /// Never returns.
+    pub async fn monitor_backlog(self: Arc<Self>) {
+        loop {
+            self.backlog_percent.store(compute_quorum_backlog(self.list_backlogs()), Relaxed);
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    /// Records the arrival of a query, and returns whether to forward it.
+    pub fn admit_query(&self, gate_fraction: GateFraction, now: Instant) -> bool {
+        let delay = LoadController::DEFAULT_MAX_DELAY * self.backlog_percent.load(Relaxed).into() / 100;
+        let (priority, mut controller) = (rand::random(), self.controller.lock());
+        controller.record_query(priority, gate_fraction, delay, now);
+        gate_fraction.0.is_some() || priority >= controller.get_min_priority(gate_fraction, now)
+    }
+
+    pub fn record_answer(&self, now: Instant) {
+        self.controller.lock().record_answer(now);
+    }
+
+    /// Returns whether three operators are overloaded or down, given that `full_operators` have refused a query. Two cannot
+    /// make the relay shed a lookup: the reader then tries a quorum without them.
+    pub fn lacks_quorum(&self, full_operators: OperatorSet) -> bool {
+        let backlogs = self.list_backlogs();
+        let is_overloaded = |id: OperatorId| backlogs[id.index()].is_none_or(|percent| percent >= OVERLOAD_PERCENT);
+        (full_operators | OperatorSet::ALL.filter(is_overloaded)).len() > MAX_FAULT_COUNT
+    }
+
+    fn list_backlogs(&self) -> Backlogs {
+        let (mut backlogs, now) = (Backlogs::default(), tokio::time::Instant::now());
+        OperatorId::all()
+            .for_each(|id| backlogs[id.index()] = self.operators.get_operator(id).find_backlog_percent(now));
+        backlogs
+    }
+}
+
+/// Returns the largest backlog in the best quorum. Without a quorum it is zero, since readers should then go direct.
+fn compute_quorum_backlog(mut backlogs: Backlogs) -> u8 {
+    backlogs.sort_unstable_by_key(|backlog| backlog.map(std::cmp::Reverse));
+    backlogs[MAX_FAULT_COUNT].unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_operators_that_are_down_or_claim_a_backlog_cause_no_shedding() {
+        for (faulty, expected_percent) in [
+            ([Some(255), Some(255), Some(10)], 20),
+            ([None, Some(255), Some(10)], 20),
+            ([None, None, Some(90)], 90),
+            ([Some(80), Some(255), Some(70)], 70),
+            ([None, None, None], 0),
+        ] {
+            let [first, second, third] = faulty;
+            let backlogs = [Some(5), first, Some(20), second, Some(0), third, Some(15)];
+            assert_eq!(compute_quorum_backlog(backlogs), expected_percent, "{faulty:?}");
+        }
+    }
+}
