@@ -5,6 +5,7 @@ use std::fs;
 use bytes::Bytes;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
+use tpir_client::ClientConfig;
 use tpir_deploy::Role;
 use tpir_fixtures::{fetch_http, wait_until};
 use tpir_protocol::relay::{
@@ -111,6 +112,13 @@ fn a_root_document_brings_new_keys_that_a_revoked_scan_server_does_not_get_and_e
     });
     // The reader's configuration has the first document, and it learns the newest from the relay.
     fixture.assert_exit_code("get absent --config relayed.toml", 1);
+
+    let config: ClientConfig = tpir_files::load_config(&fixture.get_path("keys/owner/client.toml")).unwrap();
+    let relay_urls = vec![format!("https://{}", revoked_relay.load_config().unwrap().get_node_config().listen)];
+    let config = ClientConfig { relay_urls, direct_fallback: Some(false), ..config };
+    fixture.write_file("revoked.toml", toml::to_string(&config).unwrap());
+    let stderr = String::from_utf8(fixture.assert_exit_code("get absent --config revoked.toml", 3).stderr).unwrap();
+    assert!(stderr.contains("unreachable"), "{stderr}");
 }
 
 #[test]

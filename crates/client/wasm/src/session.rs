@@ -17,6 +17,8 @@ use crate::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
 extern "C" {
     #[wasm_bindgen(js_namespace = Date, js_name = now)]
     fn read_wall_clock_ms() -> f64;
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn read_monotonic_clock_ms() -> f64;
 }
 
 /// A [`sans_io::RootRecord`].
@@ -46,7 +48,12 @@ impl Session {
         if !clock_offset_ms.is_finite() {
             return Err(JsError::new("clockOffsetMs must be a finite number").into());
         }
-        let read_clock = move || Duration::from_millis((read_wall_clock_ms() + clock_offset_ms) as u64);
+        // If the device later sets its clock back, the offset would do so a second time.
+        let origin_ms = (clock_offset_ms != 0.0).then(|| read_wall_clock_ms() - read_monotonic_clock_ms());
+        let read_clock = move || {
+            let min_time_ms = origin_ms.map_or(0.0, |origin_ms| origin_ms + read_monotonic_clock_ms());
+            Duration::from_millis((read_wall_clock_ms().max(min_time_ms) + clock_offset_ms) as u64)
+        };
         let session = sans_io::Session::with_relays(&config, policy, Arc::new(read_clock)).map_err(JsError::from)?;
         let timeout = timeout_ms.map_or(Ok(LookupOptions::default().timeout), parse_milliseconds)?;
         Ok(Self(Reader { session, floor: Floor::default(), timeout, generate_seed }))

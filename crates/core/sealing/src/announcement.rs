@@ -21,6 +21,9 @@ use crate::query::{PublicKey, SealingError, encode_info, seal_shares};
 
 /// An announcement expires this long after it is signed. A relay can hide a new root document for no longer.
 pub const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(120);
+/// A verifier's clock may be this far behind the mirror's. Without a bound, one announcement by a mirror whose clock was ahead
+/// would let a relay hide later root documents for that long.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(60);
 
 /// No TLS 1.3 handshake signs a message with this prefix, so the node's key can sign both.
 const SIGNATURE_PREFIX: &[u8] = b"tpir announcement 1";
@@ -31,6 +34,8 @@ pub enum AnnouncementError {
     OtherRoot,
     #[error("the announcement has expired, or one of the two clocks is wrong")]
     Expired,
+    #[error("the announcement expires too far ahead, so the mirror's clock or the verifier's is wrong")]
+    NotYetValid,
     #[error("the signer's certificate has expired, or is not an Ed25519 node certificate from the operator's CA")]
     InvalidCertificate,
     #[error("the signer's certificate is revoked")]
@@ -107,6 +112,9 @@ impl<'a> AnnouncementVerifier<'a> {
     fn check_validity(&self, root_hash: &Hash, expires_at: Duration) -> Result<(), AnnouncementError> {
         if *root_hash != self.root_hash {
             return Err(AnnouncementError::OtherRoot);
+        }
+        if expires_at > self.unix_time + ANNOUNCEMENT_LIFETIME + MAX_CLOCK_LAG {
+            return Err(AnnouncementError::NotYetValid);
         }
         if self.unix_time >= expires_at { Err(AnnouncementError::Expired) } else { Ok(()) }
     }

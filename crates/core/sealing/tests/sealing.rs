@@ -82,9 +82,11 @@ fn an_announcement_verifies_only_if_every_field_is_the_signed_and_current_one() 
         inputs.announced = announcer.announce_key(inputs.descriptor.id, &inputs.root, inputs.unix_seconds + 120);
     };
     type ChangeInputs<'a> = &'a dyn Fn(&mut Inputs);
-    let cases: [(ChangeInputs, Option<AnnouncementError>); 11] = [
+    let cases: [(ChangeInputs, Option<AnnouncementError>); 13] = [
         (&|inputs| inputs.unix_seconds += 119, None),
         (&|inputs| inputs.unix_seconds += 120, Some(Expired)),
+        (&|inputs| inputs.unix_seconds -= 60, None),
+        (&|inputs| inputs.unix_seconds -= 61, Some(NotYetValid)),
         (&|inputs| inputs.announced.announcement.expires_at_unix_seconds += 1, Some(InvalidSignature)),
         (&|inputs| inputs.root.serial += 1, Some(OtherRoot)),
         (

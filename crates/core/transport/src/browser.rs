@@ -16,7 +16,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::dial::connect_any_address;
 use crate::tls::{get_crypto_provider, parse_authority};
-use crate::{HttpClient, NetError, TlsClientConfig, TlsError, Traffic};
+use crate::{HttpClient, NetError, Revocations, TlsClientConfig, TlsError, Traffic};
 
 /// An `https://` URL whose host has been resolved once, as by a browser's DNS cache.
 pub struct BrowserServer {
@@ -60,7 +60,7 @@ impl BrowserServer {
 ///
 /// A relay sees only sealed queries, so any public CA may vouch for it, as for a CDN in front of it.
 #[derive(Clone)]
-pub struct RelayTls(Arc<rustls::ClientConfig>);
+pub struct RelayTls(Arc<rustls::ClientConfig>, Option<Revocations>);
 
 impl RelayTls {
     /// Trusts the public CAs, and `relay_ca_certificate_pem` if there is one.
@@ -71,7 +71,12 @@ impl RelayTls {
     }
 
     pub fn from_roots(roots: RootCertStore) -> Result<Self, TlsError> {
-        Ok(Self(create_browser_tls_config(roots, get_crypto_provider())?))
+        Ok(Self(create_browser_tls_config(roots, get_crypto_provider())?, None))
+    }
+
+    /// See [`TlsClientConfig::with_revocations`].
+    pub fn with_revocations(self, revocations: &Revocations) -> Self {
+        Self(self.0, Some(revocations.clone()))
     }
 
     /// Returns a client like that of [`HttpClient::for_slow_link`] for the host of `url`. Performs no I/O.
@@ -79,7 +84,11 @@ impl RelayTls {
         let uri: Uri = url.parse().map_err(http::Error::from)?;
         let (address, server_name) =
             locate_server(&uri).map_err(|error| NetError::InvalidRequest(error.to_string()))?;
-        let tls = server_name.map(|name| TlsClientConfig::from_parts(self.0.clone(), name));
+        let tls = server_name.map(|server_name| TlsClientConfig {
+            config: self.0.clone(),
+            server_name,
+            revocations: self.1.clone(),
+        });
         Ok(HttpClient::from_parts(address, None, tls.as_ref(), traffic, true))
     }
 }

@@ -239,9 +239,9 @@ impl Forwarding<'_> {
         members.filter(|(_, member)| member.nonce.is_none()).map(|((operator, _), _)| *operator).collect()
     }
 
-    /// Returns whether the reader can do without `operators`. Otherwise it is better to wait for them.
+    /// Returns whether the reader can do without `operators`, if need be at an older version. Otherwise it is better to wait for them.
     fn has_other_quorum(&self, operators: OperatorSet) -> bool {
-        (self.relay.views.get_current().usable_operators - operators).len() >= QUORUM_SIZE
+        (self.relay.views.get_current().responsive_operators - operators).len() >= QUORUM_SIZE
     }
 }
 

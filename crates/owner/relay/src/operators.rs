@@ -176,6 +176,15 @@ impl Operator {
         backlogs.min().map(|(_, backlog_percent)| backlog_percent)
     }
 
+    /// Avoids the replicas that claim to serve `version`.
+    pub fn avoid_replicas(&self, version: u64, now: Instant) {
+        let serves_version = |link: &&Arc<Link>| {
+            let versions = link.lock_state().and_then(|state| state.list_versions());
+            versions.is_some_and(|versions| versions.contains(&version))
+        };
+        self.links.load().iter().filter(serves_version).for_each(|link| link.avoid_replica(now));
+    }
+
     pub fn record_first_transmission(&self) {
         let mut budget = self.resend_budget.lock();
         *budget = MAX_SAVED_RESEND_COUNT.min(*budget + RESEND_FRACTION);

@@ -3,16 +3,21 @@
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::relay::{MAX_SEALING_OVERHEAD_BYTES, RelayedQuery};
 use tpir_server_runtime::ClientTable;
 use tpir_table::Geometry;
 use tpir_transport::ClientId;
+
+/// The requests that wait for one operator alone may hold one part in this many of the memory.
+const OPERATOR_DIVISOR: u32 = 8;
 
 /// The memory of the queries in progress, in KiB.
 pub(crate) struct QueryMemory {
     max_kib: u32,
     used_kib: AtomicU32,
     client_kib: ClientTable<AtomicU32>,
+    operator_kib: [AtomicU32; OPERATOR_COUNT],
 }
 
 /// Subtracts its amount from a counter when it is dropped.
@@ -37,7 +42,16 @@ impl Drop for CounterReservation<'_> {
 
 impl QueryMemory {
     pub fn new(max_mib: NonZeroU32) -> Self {
-        Self { max_kib: max_mib.get().saturating_mul(1024), used_kib: 0.into(), client_kib: ClientTable::default() }
+        let (used_kib, client_kib, operator_kib) = Default::default();
+        Self { max_kib: max_mib.get().saturating_mul(1024), used_kib, client_kib, operator_kib }
+    }
+
+    /// Counts a request that waits for `operator` alone, as those of a full query do. The relay cannot tell whether the reader
+    /// needs that answer, so it waits long, and two operators that never answer could otherwise fill the memory.
+    pub fn reserve_for_operator(&self, operator: OperatorId, byte_count: usize) -> Option<CounterReservation<'_>> {
+        let max_kib = self.max_kib / OPERATOR_DIVISOR;
+        let kib = byte_count.div_ceil(1024).min(max_kib as usize) as u32;
+        CounterReservation::reserve_amount(&self.operator_kib[operator.index()], kib, max_kib)
     }
 
     /// A public client gets more memory only while it holds no more than would stay free. One client can thus take about

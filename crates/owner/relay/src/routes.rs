@@ -58,7 +58,8 @@ pub(crate) fn create_router(relay: Arc<Relay>) -> Router {
 fn get_view(relay: &Relay, included_matrix: Option<MatrixId>) -> CacheableReply {
     let view = relay.views.get_current();
     let reply = included_matrix.map_or(&view.reply, |matrix| &view.complete_replies[matrix]);
-    ([(header::CACHE_CONTROL, VIEW_CACHE_CONTROL)], reply.clone())
+    // A view lacks a quorum briefly after each root document, and readers wait for less than a cache would keep it.
+    ([(header::CACHE_CONTROL, if view.is_usable() { VIEW_CACHE_CONTROL } else { "no-store" })], reply.clone())
 }
 
 async fn handle_part(State(relay): State<Arc<Relay>>, Path(hash): Path<String>) -> (StatusCode, CacheableReply) {
@@ -82,11 +83,15 @@ async fn handle_query(
     let received_at = Instant::now();
     // The sum and its encoding are in memory together.
     let memory_bytes = body.len() + 2 * query.answer_bytes as usize;
+    let lone_member = (query.members.len() == 1).then(|| query.members[0].0);
+    let operator_permit = lone_member.map(|member| relay.query_memory.reserve_for_operator(member, memory_bytes));
     let result = if !relay.admission.admit_query(gate_fraction, received_at) {
         None
     } else if !has_known_geometry(&relay, &query) {
         // Another relay may have offered the reader a new layout. The reply's view tells it what this one serves.
         Some(Err(ForwardingFailure { is_version_refused: true, ..ForwardingFailure::default() }))
+    } else if let Some(None) = operator_permit {
+        Some(Err(ForwardingFailure { operators: lone_member.into_iter().collect(), ..ForwardingFailure::default() }))
     } else if let Some(_reservation) = relay.query_memory.reserve_bytes(client, memory_bytes) {
         Some(forward_query(&relay, &query, Some(client).filter(|client| client.is_public()), &faults).await)
     } else {
@@ -97,11 +102,12 @@ async fn handle_query(
             relay.metrics.count_query("answered");
             relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
             relay.admission.record_answer(Instant::now());
-            sample_query(&relay, &query, &faults);
+            sample_query(&relay, &query, &faults, query.context.is_full);
             RelayedOutcome::Answer { nonces: nonces.clone(), sum }
         }
         Some(Err(failure)) if !(failure.is_overloaded && relay.admission.lacks_quorum(failure.operators)) => {
             relay.metrics.count_query("failed");
+            sample_query(&relay, &query, &faults, true);
             RelayedOutcome::Failed { operators: failure.operators, is_version_refused: failure.is_version_refused }
         }
         Some(Err(_)) | None => {

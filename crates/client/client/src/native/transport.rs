@@ -241,7 +241,11 @@ impl HttpTransport {
         endpoint: &str,
     ) -> Result<HttpClient, NetError> {
         if pool_index == RELAY_POOL_INDEX {
-            return self.relay_tls.create_client(endpoint, self.traffic.clone());
+            return self
+                .relay_tls
+                .clone()
+                .with_revocations(&pool.revocations)
+                .create_client(endpoint, self.traffic.clone());
         }
         let tls = self.trust.load().tls_configs[pool_index].clone().with_revocations(&pool.revocations);
         Ok(HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone()))

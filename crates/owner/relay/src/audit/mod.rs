@@ -37,9 +37,13 @@ struct Sample {
     faults: InjectedFaults,
 }
 
-/// Takes a reader's query that was answered, and may start a sample like it in the background.
-pub(crate) fn sample_query(relay: &Arc<Relay>, query: &RelayedQuery, faults: &InjectedFaults) {
-    let Some(permit) = relay.sampler.draw_sample(query.context.is_full, Instant::now()) else { return };
+/// Takes a reader's query that has ended, and may start a sample like it in the background.
+pub(crate) fn sample_query(relay: &Arc<Relay>, query: &RelayedQuery, faults: &InjectedFaults, suggests_fault: bool) {
+    let now = Instant::now();
+    if suggests_fault {
+        relay.sampler.raise_alert(now);
+    }
+    let Some(permit) = (!query.context.is_full).then(|| relay.sampler.draw_sample(now)).flatten() else { return };
     let (context, view) = (query.context, relay.views.get_current());
     let manifest = view.recent_manifests.iter().find(|manifest| manifest.hash() == context.manifest_hash).cloned();
     let quorum = Quorum::new(query.members.iter().map(|&(operator, _)| operator).collect());
@@ -67,7 +71,10 @@ impl Sample {
             let masks = Vec::from_iter(queries.iter().map(|(_, masks)| masks[index].as_bytes())).concat();
             self.fetch_answers(member, self.context, masks, geometry.answer_bytes())
         });
-        let replies: Vec<Vec<Vec<u8>>> = join_all(requests).await.into_iter().collect::<Option<_>>()?;
+        let replies = join_all(requests).await;
+        let members = self.quorum.members().into_iter().zip(&replies);
+        self.avoid_operators(members.filter(|(_, reply)| reply.is_none()).map(|(member, _)| member).collect());
+        let replies: Vec<Vec<Vec<u8>>> = replies.into_iter().collect::<Option<_>>()?;
         for (share_index, (row_index, masks)) in queries.iter().enumerate() {
             let answers = std::array::from_fn(|index| replies[index][share_index].as_slice());
             if verify_row(&self.manifest, matrix, *row_index, combine_mask_answers(answers)).is_none() {
@@ -76,6 +83,14 @@ impl Sample {
             }
         }
         Some("verified")
+    }
+
+    /// A reader can make an operator refuse its own query, but not the relay's. In a general overload, nobody is at fault.
+    fn avoid_operators(&self, unanswered: OperatorSet) {
+        if !unanswered.is_empty() && !self.relay.admission.lacks_quorum(unanswered) {
+            let operators = unanswered.iter().map(|id| self.relay.operators.get_operator(id));
+            operators.for_each(|operator| operator.avoid_replicas(self.context.version, Instant::now()));
+        }
     }
 
     async fn audit_masks(&self, masks: &[Share; QUORUM_SIZE], answers: [&[u8]; QUORUM_SIZE]) -> OperatorSet {

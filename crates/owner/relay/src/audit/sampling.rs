@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-/// While no reader needs a full query, this fraction of the quorum queries is imitated.
+/// While no reader's query fails and none is a full one, this fraction of the quorum queries is imitated.
 const BASE_SAMPLE_FRACTION: f64 = 1.0 / 256.0;
-/// After a full query, which suggests a wrong answer, every quorum query is eligible for this long.
+/// After a failed query, or a full one, which suggests a wrong answer, every quorum query is eligible for this long.
 const ALERT_DURATION: Duration = Duration::from_secs(2);
 /// The mean of the exponentially distributed pause between samples. It bounds the work that a reader can cause.
 const MEAN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,13 +32,13 @@ impl Sampler {
         Self { state, open_samples: Arc::new(Semaphore::new(MAX_OPEN_SAMPLE_COUNT)) }
     }
 
-    /// Records a reader's answered query. Returns a permit, to be held during the sample, if it should be imitated.
-    pub(super) fn draw_sample(&self, is_full: bool, now: Instant) -> Option<OwnedSemaphorePermit> {
+    pub(super) fn raise_alert(&self, now: Instant) {
+        self.state.lock().alert_until = now + ALERT_DURATION;
+    }
+
+    /// Records a reader's quorum query. Returns a permit, to be held during the sample, if it should be imitated.
+    pub(super) fn draw_sample(&self, now: Instant) -> Option<OwnedSemaphorePermit> {
         let mut state = self.state.lock();
-        if is_full {
-            state.alert_until = now + ALERT_DURATION;
-            return None;
-        }
         if now < state.paused_until || now >= state.alert_until && !rand::random_bool(BASE_SAMPLE_FRACTION) {
             return None;
         }
@@ -61,8 +61,10 @@ mod tests {
         let sampler = Sampler::new(origin);
         let times = (0..1_000_000).step_by(interval_ms).map(|time_ms| origin + Duration::from_millis(time_ms));
         let draw_sample = |&now: &Instant| {
-            assert!(!has_full_queries || sampler.draw_sample(true, now).is_none());
-            sampler.draw_sample(false, now).is_some()
+            if has_full_queries {
+                sampler.raise_alert(now);
+            }
+            sampler.draw_sample(now).is_some()
         };
         times.filter(draw_sample).count()
     }

@@ -201,6 +201,11 @@ impl LinkState {
         Some(self.status.range.as_ref()?.newest.as_ref()?.get_claimed_version())
     }
 
+    /// Returns the versions that the replica claims to serve.
+    pub fn list_versions(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.status.range.as_ref()?.oldest_version..=self.get_newest_version()?)
+    }
+
     pub fn get_mean_latency(&self, matrix: MatrixId) -> Duration {
         self.latencies[matrix].get_mean()
     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::lookup::ServedRange;
 use tpir_table::SignedManifest;
 
@@ -31,10 +31,10 @@ impl Claims {
         let suspects = operators.list_suspects(now);
         let read_claim = |id, link: &Arc<Link>| {
             let state = link.lock_state()?;
-            let ServedRange { oldest_version, newest, is_feed_stalled } = state.status.range.clone()?;
+            let ServedRange { newest, is_feed_stalled, .. } = state.status.range.clone()?;
             Some(Claim {
                 link: link.clone(),
-                versions: oldest_version..=state.get_newest_version()?,
+                versions: state.list_versions()?,
                 newest: newest?,
                 is_silent: state.is_silent(),
                 is_undesirable: state.status.is_draining || state.is_avoided(now) || suspects.contains(id),
@@ -66,10 +66,23 @@ impl Claims {
         self.list_operators(|claim| !claim.is_silent)
     }
 
-    /// Returns the operators that readers should ask first. A suspect must be named by three operators, so one honest one.
+    /// Returns the operators that readers should ask first.
     pub fn list_preferred(&self) -> OperatorSet {
-        let is_suspect = |id| self.list_operators(|claim| claim.suspects.contains(id)).len() > MAX_FAULT_COUNT;
-        self.list_operators(|claim| !claim.is_silent && !claim.is_undesirable).filter(|id| !is_suspect(id))
+        OperatorSet::ALL.filter(|id| self.list_faults(id) == [false; 3])
+    }
+
+    /// Returns the preferred operators, and as many of the least faulty others as a quorum needs.
+    pub fn recommend_operators(&self) -> OperatorSet {
+        let mut faults = Vec::from_iter(OperatorId::all().map(|id| self.list_faults(id)));
+        faults.sort_unstable();
+        self.list_responsive().filter(|id| self.list_faults(id) <= faults[QUORUM_SIZE - 1])
+    }
+
+    /// Returns whether `operator` is down or silent, a suspect, or undesirable: the gravest first. A suspect must be named by
+    /// three operators, so by an honest one.
+    fn list_faults(&self, operator: OperatorId) -> [bool; 3] {
+        let is_suspect = self.list_operators(|claim| claim.suspects.contains(operator)).len() > MAX_FAULT_COUNT;
+        self.get_claim(operator).map_or([true; 3], |claim| [claim.is_silent, is_suspect, claim.is_undesirable])
     }
 
     /// Returns the rank of `version` among the candidates; higher is better. An operator whose feed has stalled does not

@@ -48,6 +48,8 @@ pub(crate) struct Views {
 pub(crate) struct PublishedView {
     /// The operators that serve the recommended version, have a valid announcement and are not silent.
     pub usable_operators: OperatorSet,
+    /// The operators that serve any version, have a valid announcement and are not silent.
+    pub responsive_operators: OperatorSet,
     /// The encoded [`ViewReply`] without parts.
     pub reply: Bytes,
     /// The same with the parts of each matrix.
@@ -141,7 +143,7 @@ impl ViewPublisher {
             root_part: parts.insert_part(root_part.clone(), now),
             keys_part: parts.insert_part(encode(&key_list).into(), now),
             announcements: announced_keys.map(|announced| Some(announced?.announcement)),
-            preferred_operators: claims.list_preferred(),
+            preferred_operators: claims.recommend_operators(),
         };
         parts.evict_unused_parts(now);
 
@@ -151,7 +153,8 @@ impl ViewPublisher {
         self.metrics.record_suspects(self.operators.list_suspects(now));
         self.metrics.version.set(versions.first().map_or(0, |version| version.manifest.version as i64));
         let reply = Bytes::from(encode(&ViewReply { view: view.clone(), parts: Vec::new() }));
-        if reply != current.reply || usable_operators != current.usable_operators {
+        let responsive_operators = claims.list_responsive();
+        if reply != current.reply || responsive_operators != current.responsive_operators {
             let complete_replies = PerMatrix::from_fn(|matrix| {
                 let references = view.candidates.iter().filter_map(|candidate| candidate.metadata[matrix].base);
                 let mut hashes =
@@ -167,7 +170,14 @@ impl ViewPublisher {
                 recent_manifests.push_front(version.manifest.clone());
             }
             recent_manifests.truncate(RECENT_MANIFEST_CAPACITY);
-            let published = PublishedView { usable_operators, reply, complete_replies, keys, recent_manifests };
+            let published = PublishedView {
+                usable_operators,
+                responsive_operators,
+                reply,
+                complete_replies,
+                keys,
+                recent_manifests,
+            };
             self.views.current.store(Arc::new(published));
         }
     }

@@ -48,18 +48,19 @@ impl VersionCache {
     pub fn select_candidates(&mut self, claims: &Claims, verifier: &ManifestVerifier) -> Vec<Arc<KnownVersion>> {
         let is_supported = |version| claims.list_supporters(version).len() >= QUORUM_SIZE;
         let mut candidates = Vec::<Arc<KnownVersion>>::new();
-        for signed in OperatorId::all().filter_map(|id| Some(&claims.get_claim(id)?.newest)) {
-            let version = signed.get_claimed_version();
-            if !is_supported(version) {
-                continue;
-            }
+        let mut manifests = Vec::from_iter(OperatorId::all().filter_map(|id| Some(&claims.get_claim(id)?.newest)));
+        manifests.retain(|signed| is_supported(signed.get_claimed_version()));
+        manifests.sort_by_key(|signed| signed.get_claimed_version());
+        // Each version number gives one candidate, so that a forged manifest cannot displace that of another number.
+        for manifests in manifests.chunk_by(|left, right| left.get_claimed_version() == right.get_claimed_version()) {
+            let version = manifests[0].get_claimed_version();
             let is_earlier =
                 |known: &&Arc<KnownVersion>| known.manifest.version < version && is_supported(known.manifest.version);
-            let candidate =
-                self.versions.iter().find(|known| known.manifest.signed() == signed).cloned().or_else(|| {
-                    self.start_download(signed, claims, verifier);
-                    self.versions.iter().filter(is_earlier).max_by_key(|known| known.manifest.version).cloned()
-                });
+            let known = self.versions.iter().find(|known| manifests.contains(&known.manifest.signed())).cloned();
+            let candidate = known.or_else(|| {
+                manifests.iter().for_each(|signed| self.start_download(signed, claims, verifier));
+                self.versions.iter().filter(is_earlier).max_by_key(|known| known.manifest.version).cloned()
+            });
             candidates.extend(
                 candidate.filter(|new| !candidates.iter().any(|other| other.manifest.hash() == new.manifest.hash())),
             );

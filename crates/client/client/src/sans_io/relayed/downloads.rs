@@ -44,10 +44,10 @@ impl Session {
     pub fn prepare_relayed(&self, matrices: &[MatrixId], seed: [u8; 32], now: Duration) -> Option<Vec<RelayExchange>> {
         let mut state = self.lock();
         let relays = state.relays.as_mut()?;
-        let Some(relay_index) = relays.choose_relay(&mut StdRng::from_seed(seed)) else {
+        let Some(relay_index) = relays.choose_relay(&mut StdRng::from_seed(seed), now) else {
             return (!relays.allows_direct_path).then(Vec::new);
         };
-        let (mut exchanges, is_paused) = (Vec::new(), now < relays.retry_at);
+        let (mut exchanges, is_paused) = (Vec::new(), now < relays.relays[relay_index].retry_at);
         for &matrix in matrices.iter().filter(|_| !is_paused) {
             // The next lookup deals with any other obstacle.
             let Err(Obstacle::Downloads(downloads)) = state.load_first_offer(relay_index, matrix, now) else {

@@ -193,16 +193,16 @@ impl RelayExchange {
 
     fn process_download(&self, relays: &mut Relays, download: Download, body: Bytes, now: Duration) {
         let (relay_index, requested_at) = (self.relay_index, self.progress.started_at);
-        let is_valid = match download {
-            Download::Part(hash) => relays.insert_part(body) == hash,
-            Download::View(_) => decode(&body).is_ok_and(|reply| {
-                relays.insert_view(relay_index, reply, requested_at, now);
-                relays.relays[relay_index].record_view_download(requested_at, now);
-                true
-            }),
-        };
-        if !is_valid {
-            relays.relays[relay_index].record_failure(FailureCause::Invalid, now);
+        match download {
+            Download::Part(hash) if relays.insert_part(body.clone()) == hash => {}
+            Download::Part(_) => relays.relays[relay_index].record_missing_part(now),
+            Download::View(_) => match decode(&body) {
+                Ok(reply) => {
+                    relays.insert_view(relay_index, reply, requested_at, now);
+                    relays.relays[relay_index].record_view_download(requested_at, now);
+                }
+                Err(_) => relays.relays[relay_index].record_failure(FailureCause::Invalid, now),
+            },
         }
     }
 

@@ -67,7 +67,8 @@ struct RelayProgress {
 enum Interruption {
     WaitUntil(Duration),
     RelayFailed(FailureCause),
-    Overloaded,
+    /// Holds the relay's index.
+    Overloaded(usize),
     GoDirect,
     Refuse(RefusalReason),
 }
@@ -140,7 +141,7 @@ impl RelayedFetch {
             }
             Err(Interruption::WaitUntil(_)) => {}
             Err(Interruption::RelayFailed(cause)) => self.record_relay_failure(cause, now),
-            Err(Interruption::Overloaded) => self.handle_overload(lookups, now),
+            Err(Interruption::Overloaded(relay_index)) => self.handle_overload(relay_index, lookups, now),
             Err(Interruption::GoDirect) => self.go_direct(lookups),
             Err(Interruption::Refuse(reason)) => {
                 lookups.iter_mut().for_each(|lookup| lookup.refuse_relayed(reason.clone(), Duration::ZERO));
@@ -154,8 +155,8 @@ impl RelayedFetch {
         let session = self.session.clone();
         let mut state = session.lock();
         let relays = state.get_relays();
-        if now < relays.retry_at {
-            return Err(Interruption::Overloaded);
+        if let Some(&(index, _)) = self.relay.as_ref().filter(|(index, _)| now < relays.relays[*index].retry_at) {
+            return Err(Interruption::Overloaded(index));
         }
         while let Some(index) = relays.take_probe_target(now) {
             self.start_download(relays, index, Download::View(None), requirements, now);
@@ -165,7 +166,8 @@ impl RelayedFetch {
         } else {
             MAX_RELAY_COUNT_WITHOUT_FALLBACK
         };
-        match relays.choose_relay(&mut self.rng) {
+        match relays.choose_relay(&mut self.rng, now) {
+            Some(index) if now < relays.relays[index].retry_at => Err(Interruption::Overloaded(index)),
             Some(index) if self.relay.as_ref().is_some_and(|(current, _)| *current == index) => Ok(()),
             Some(index) if self.relay_count < max_count => {
                 (self.relay, self.relay_count) = (Some((index, RelayProgress::default())), self.relay_count + 1);
@@ -236,7 +238,7 @@ impl RelayedFetch {
     ) -> Result<(), Interruption> {
         let (failure, is_full) = (attempt.failure, attempt.plan.is_full);
         if failure.is_overloaded {
-            return Err(Interruption::Overloaded);
+            return Err(Interruption::Overloaded(attempt.plan.relay_index));
         }
         let Some((_, progress)) = &mut self.relay else { return Ok(()) };
         // Only the full query shows that some honest operator does not serve a version.
@@ -276,10 +278,11 @@ impl RelayedFetch {
     }
 
     /// The lookups are never repeated at a relay, so retries do not grow with the load.
-    fn handle_overload(&mut self, lookups: &mut [&mut Lookup], now: Duration) {
+    fn handle_overload(&mut self, relay_index: usize, lookups: &mut [&mut Lookup], now: Duration) {
         let mut session = self.session.lock();
         let relays = session.get_relays();
-        let (goes_direct, delay) = (relays.draw_direct_path(&mut self.rng), relays.retry_at.saturating_sub(now));
+        let goes_direct = relays.draw_direct_path(relay_index, &mut self.rng);
+        let delay = relays.relays[relay_index].retry_at.saturating_sub(now);
         drop(session);
         if goes_direct {
             self.go_direct(lookups);

@@ -46,10 +46,13 @@ impl SessionState {
         cached.as_ref().map(|cached| cached.key.clone()).filter(|key| verifier.is_key_current(key))
     }
 
-    /// Returns whether `view` has a newer root document, or may confirm the operators of the session's own.
+    /// Returns whether `view` has a newer root document or a rival one, or may confirm the operators of the session's own.
     pub(super) fn needs_root_part(&self, view: &View) -> bool {
-        let (serial, list) = (self.verifier.get_root().serial, &self.operator_list);
-        view.root_serial > serial || view.root_serial == serial && list.has_proposal() && !list.has_rejected_proposal()
+        let (root, list) = (self.verifier.get_root(), &self.operator_list);
+        let root_hash = root.compute_hash();
+        view.root_serial > root.serial
+            || view.announcements.iter().flatten().any(|announcement| announcement.root_hash != root_hash)
+            || view.root_serial == root.serial && list.has_proposal() && !list.has_rejected_proposal()
     }
 
     /// Counts each valid announcement of the document in `root_part` as if its operator had sent that document. The relay's

@@ -40,8 +40,6 @@ pub(in crate::sans_io) struct Relays {
     pub(super) recent_offers: VecDeque<Offer>,
     /// When an attempt last asked for the view to be included in its reply. `None` before the first attempt.
     pub(super) view_requested_at: Option<Duration>,
-    /// No request goes to any relay before this time.
-    pub(super) retry_at: Duration,
     current_index: Option<usize>,
     /// The most recently used comes first.
     parts: VecDeque<(Hash, Bytes)>,
@@ -61,6 +59,8 @@ pub(super) struct Relay {
     pub needs_complete_view: bool,
     /// Whether the latest request succeeded. The next may still fail once, on a connection that the relay has just closed.
     pub has_replied: bool,
+    /// The relay has refused a request, and gets no other before this time.
+    pub retry_at: Duration,
     failure: Option<Failure>,
     /// These three count since the relay's last verified row.
     failure_count: u32,
@@ -106,7 +106,7 @@ impl FailureCause {
             Self::Silent => "it does not reply",
             Self::Invalid => "its replies are invalid",
             Self::NoQuorum => {
-                "it offers fewer than five operators with valid announcements, or this device's clock is wrong"
+                "it offers fewer than five operators with valid announcements, or its own, the operators' or this device's clock is wrong"
             }
             Self::BelowFloor => "its versions are older than one that this client has returned",
             Self::AttemptsFailed => "no five answers from it have verified",
@@ -128,17 +128,20 @@ impl Relays {
             keys: KeyCache::default(),
             recent_offers: VecDeque::new(),
             view_requested_at: None,
-            retry_at: Duration::ZERO,
             current_index: None,
             parts: VecDeque::new(),
         }
     }
 
-    /// Returns a relay that has not failed. The session keeps to one, and so to one connection, until another has refused less.
-    pub(super) fn choose_relay(&mut self, rng: &mut StdRng) -> Option<usize> {
+    /// Returns a relay that has not failed, and if possible one that accepts requests. The session keeps to one, and so to
+    /// one connection, until another has refused less.
+    pub(super) fn choose_relay(&mut self, rng: &mut StdRng, now: Duration) -> Option<usize> {
         let working = self.relays.iter().enumerate().filter(|(_, relay)| relay.failure.is_none());
         let ranks = working.map(|(index, relay)| {
-            ((relay.overload_count, Some(index) != self.current_index, rng.random::<u32>()), index)
+            (
+                (now < relay.retry_at, relay.overload_count, Some(index) != self.current_index, rng.random::<u32>()),
+                index,
+            )
         });
         self.current_index = ranks.min().map(|(_, index)| index);
         self.current_index
@@ -151,7 +154,7 @@ impl Relays {
     /// Returns a failed relay whose avoidance has ended, and from which no download is outstanding.
     pub(super) fn take_probe_target(&mut self, now: Duration) -> Option<usize> {
         self.relays.iter_mut().position(|relay| {
-            let is_due = relay.failure.as_ref().is_some_and(|failure| now >= failure.until);
+            let is_due = relay.failure.as_ref().is_some_and(|failure| now >= failure.until.max(relay.retry_at));
             relay.downloads.retain(|&(_, started_at)| !is_due || now < started_at + MAX_AVOIDANCE);
             is_due && relay.downloads.is_empty()
         })
@@ -172,14 +175,14 @@ impl Relays {
     }
 
     pub(super) fn record_overload(&mut self, relay_index: usize, retry_after: Duration, now: Duration) {
-        self.relays[relay_index].overload_count += u32::from(now >= self.retry_at);
-        self.retry_at = self.retry_at.max(now + retry_after.min(MAX_RETRY_AFTER));
+        let relay = &mut self.relays[relay_index];
+        relay.overload_count += u32::from(now >= relay.retry_at);
+        relay.retry_at = relay.retry_at.max(now + retry_after.min(MAX_RETRY_AFTER));
     }
 
-    /// Returns whether a lookup that would be refused as overloaded goes direct instead.
-    pub(super) fn draw_direct_path(&self, rng: &mut StdRng) -> bool {
-        let overload_count = self.current_index.map_or(0, |index| self.relays[index].overload_count);
-        self.allows_direct_path && rng.random_range(0..MAX_OVERLOAD_COUNT) < overload_count
+    /// Returns whether a lookup that the relay at `relay_index` refuses as overloaded goes direct instead.
+    pub(super) fn draw_direct_path(&self, relay_index: usize, rng: &mut StdRng) -> bool {
+        self.allows_direct_path && rng.random_range(0..MAX_OVERLOAD_COUNT) < self.relays[relay_index].overload_count
     }
 
     /// Keeps the view of `reply` unless that of a later request has arrived.
@@ -235,7 +238,8 @@ impl Relay {
         self.failure.take_if(|failure| failure.cause == FailureCause::Silent || now >= failure.until);
     }
 
-    /// Behind a load balancer, the relay that named a part may not be the one that was asked for it.
+    /// Behind a load balancer, the relay that named a part may not be the one that was asked for it. A cache may also
+    /// keep a damaged copy for good.
     pub fn record_missing_part(&mut self, now: Duration) {
         (self.view, self.needs_complete_view, self.missing_part_count) = (None, true, self.missing_part_count + 1);
         if self.missing_part_count >= MAX_MISSING_PART_COUNT {

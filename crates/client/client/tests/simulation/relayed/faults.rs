@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tpir_client::RefusalReason;
+use tpir_client::{EndpointPolicy, RefusalReason};
 use tpir_fixtures::sealing::TestAnnouncer;
 use tpir_pir::OperatorSet;
 use tpir_protocol::relay::{RelayedOutcome, RelayedReply};
@@ -12,7 +12,7 @@ use tpir_protocol::{decode, encode};
 use tpir_table::synthetic::generate_key;
 
 use super::driver::TestClient;
-use super::model::{Model, RELAY_URLS, RelayedRequest, create_reply};
+use super::model::{Model, RELAY_URLS, RelayedRequest, UNIX_ORIGIN, create_reply};
 use crate::driver::{Response, START_TIME};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP};
 use crate::table::{Table, format_title, get_version_at};
@@ -217,4 +217,36 @@ fn a_verified_announcement_is_not_used_after_its_expiry() {
     client.now = START_TIME + Duration::from_secs(121);
     assert!(client.run_lookup(&generate_key(1)).is_err());
     assert_eq!(client.list_queries().len(), 10);
+}
+
+/// The relay recorded announcements while the mirrors' clocks were a day ahead, or a thief signed them.
+#[test]
+fn an_announcement_that_expires_a_day_ahead_is_rejected() {
+    let mut relay = Model::new();
+    let signer = relay.clone();
+    let expiry = (*UNIX_ORIGIN + START_TIME).as_secs() + 86_400;
+    relay.modify_key = Rc::new(move |id, _| Some(signer.announcers[id.index()].announce_key(id, &signer.root, expiry)));
+    let mut client = TestClient::with_honest_relays(&relay, false);
+    client.now += Duration::from_secs(300);
+    _ = client.run_lookup(&generate_key(1));
+    assert_eq!(client.list_queries().len(), 0, "sealed to announcements that are 300 s old");
+}
+
+/// A cache holds a truncated copy of each immutable part. The relays are honest, and their complete views are intact.
+#[test]
+fn a_browser_recovers_from_a_damaged_cached_part() {
+    let model = Model::new();
+    let run_lookups = |is_damaged: bool| {
+        let mut relay = model.clone();
+        let mut client =
+            TestClient::from_config(&model, &model.create_config(false), EndpointPolicy::Browser, |request| {
+                let mut response = relay.handle_request(request);
+                if is_damaged && request.path.starts_with(tpir_protocol::relay::PART_PATH_PREFIX) {
+                    response.body.as_mut().map(Vec::pop);
+                }
+                response
+            });
+        (0..3).filter(|&index| client.run_lookup(&generate_key(index)).is_ok()).count()
+    };
+    assert_eq!([false, true].map(run_lookups), [3, 3]);
 }

@@ -8,10 +8,12 @@ use tpir_client::EndpointPolicy;
 use tpir_client::sans_io::PlannerStep;
 use tpir_fixtures::sealing::TestAnnouncer;
 use tpir_pir::OperatorId;
+use tpir_table::SigningKey;
 use tpir_table::synthetic::generate_key;
 
 use super::driver::TestClient;
 use super::model::{Model, create_set};
+use crate::driver::START_TIME;
 
 /// Returns a client with the configuration of `old`, and no fallback, whose relays behave as `relay`.
 fn create_client(old: &Model, mut relay: Model) -> TestClient<'static> {
@@ -68,7 +70,7 @@ fn a_document_that_no_operator_announces_is_not_adopted() {
     let old = Model::new();
     let (mut relay, announcing) = (replace_operators(&old, &[1]), old.clone());
     relay.announcers = old.announcers.clone();
-    relay.modify_key = Rc::new(move |id, _| Some(announcing.announce_key(id, crate::driver::START_TIME)));
+    relay.modify_key = Rc::new(move |id, _| Some(announcing.announce_key(id, START_TIME)));
     let mut client = create_client(&old, relay);
     run_lookups(&mut client);
     assert_eq!(client.reader.session.get_trust().root.serial, 0);
@@ -103,4 +105,28 @@ fn a_queued_query_loses_its_permission_when_the_session_learns_a_document() {
     client.now += Duration::from_secs(4);
     client.run_lookup(&generate_key(1)).unwrap();
     assert!(!queued.is_permitted());
+}
+
+#[test]
+fn a_client_without_the_fallback_returns_from_a_rival_chain() {
+    let old = Model::new();
+    let (former_key, new_key) = (SigningKey::from_bytes(&[2; 32]), SigningKey::from_bytes(&[9; 32]));
+    let mut owner = old.sign_document(|_| {});
+    owner.root.root_key = tpir_table::ManifestSigner::new(new_key.clone()).get_publisher_key();
+    owner.update.chain = old.update.chain.append(&owner.root, &former_key, &new_key);
+    // One faulty operator announces the rival chain, through a relay that lies for one second.
+    let mut rival = old.sign_document(|_| {}).sign_document(|_| {});
+    rival.modify_key = Rc::new(|id, key| (id.get() == 1).then_some(key));
+    let mut control = TestClient::from_config(&old, &old.create_config(false), EndpointPolicy::Sticky, {
+        let mut owner = owner.clone();
+        move |request| owner.handle_request(request)
+    });
+    control.run_lookup(&generate_key(1)).unwrap();
+    let mut client = TestClient::from_config(&old, &old.create_config(false), EndpointPolicy::Sticky, |request| {
+        if request.time < START_TIME + Duration::from_secs(1) { &mut rival } else { &mut owner }.handle_request(request)
+    });
+    _ = client.run_lookup(&generate_key(1));
+    client.now += Duration::from_secs(100);
+    let result = client.run_lookup(&generate_key(1));
+    assert!(result.is_ok(), "serial {}: {result:?}", client.reader.session.get_trust().root.serial);
 }
