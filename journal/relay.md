@@ -28,8 +28,42 @@ None of these was decided by a benchmark unless it gives a figure.
 The browser module grew from 243 to 309 KB gzipped, with ML-KEM, HPKE, X.509 and the relayed state machine. The test's limit on an
 application's bundle went from 280 to 330 KB.
 
-A relay that sheds a connection during its handshake looks unreachable, since a browser cannot tell a reset from a dead host. Those readers
-try the other relays and then go direct, where operators shed them before any relayed query.
+## The baseline, and its collapse under overload
+
+**Commit dfe121a2 is the smallest whole version, and the baseline for tuning:** the Rust client, relays, stalls, edits and every answer checked.
+
+The first timing was on an idle 32-core host without GFNI, with 1M x 1 KB of text, new browsers and stalls, in three alternated runs. That
+host serves about 2,000 lookups a second. At 3,000 offered, 2dfb180 served 1,801 to 2,159 a second, and the relay 679 to 778. No answer was wrong.
+
+| Cause | Change |
+|---|---|
+| Credit came from the replica's weight, which falls with the square of a pass beyond 50 ms. A 120 ms pass left a sixth of it, so batches stayed small and a lookup took 13.7 ms of scan time instead of 4.7. | Credit comes from the cost of a query alone, and covers at least one memory-bound batch. |
+| At the edge of their credit, one or two operators were full at any moment. Readers were told `failed`, tried another quorum, and then sent full queries. | Credit is a backstop. The relay sheds earlier, by the third-largest backlog, and an operator counts as overloaded from 60%. |
+| The relay shed connections by resetting them. To a browser that is a dead relay, so it opened five more connections to the operators. | The relay completes the handshake and replies 429, while its own threads have time for that. |
+
+The three were measured only together, on ten busy cores with the AVX2 kernel, in one run each: at 700 offered, goodput rose from 260 to 617 a
+second. At 1,500 the generator itself ran 0.4 to 0.8 s late, and both paths collapsed: 168 a second relayed, and 144 direct.
+
+Two amplifiers remain. A relay whose own threads are late still resets connections, and those readers go direct. And when operators need
+seconds for a pass, a client takes its relay for silent after 2.5 s, and repeats the lookup at the other relay and then directly. The test of the
+device emulator showed this: on two busy cores it failed three times of three through relays, and once of three directly. It keeps the direct path.
+
+## The independent review
+
+A reviewer who had not written the code found no leak and no wrong answer, and eleven ways to a refusal or a weaker limit.
+
+| Finding | Change |
+|---|---|
+| An announcement could expire at any later time | At most 180 s ahead |
+| One relay's refusal paused every relay, also if it came from a probe of a failed one | Each relay has its own pause |
+| Two silent liars at a version that two honest operators lacked made the relay wait 10 s | Another quorum may be at any version |
+| Two operators that refused everything stayed preferred | Failed queries are sampled too |
+| Two operators could fill the relay's memory with unanswered full queries | An eighth of it for each |
+| Tiny queries could claim all of that memory | [Sizes must match a manifest](relay-limits.md) |
+| Without the fallback, a client stayed on a rival root chain | Announcements of another document make it read the relay's chain |
+| A damaged cached part disabled the relay in that browser | It counts as missing, so the client asks for the complete view |
+| Native clients accepted a revoked relay | They check revocations |
+| Wrong clocks at mirrors stop relays, and no page said so | Documented |
 
 ## Wrong guesses
 
@@ -40,6 +74,8 @@ try the other relays and then go direct, where operators shed them before any re
 
 ## Not yet tried
 
+- Reporting the measured age of queries as the backlog, since the estimate misses a scan that gets no CPU time.
+- Fewer resends. On a busy host 29% of the lookups had one, where the stalls explain 10%.
 - The KEM from aws-lc in servers. The `hpke` crate opens a query in about 138 µs on a loaded host.
 - Checkpoints that every relay chooses alike, so that a browser's cached directory is valid at any of them.
 - Resending when a later query on the same link has been answered, instead of after a timeout.

@@ -9,7 +9,7 @@ use crate::load::run_under_load;
 
 #[test]
 fn a_device_serves_both_queries_through_edits_and_a_relayout() {
-    let fixture = Fixture::with_synthetic_cluster("--shards 2 --device emulator");
+    let fixture = Fixture::with_synthetic_cluster("--shards 2 --device emulator --relays 0");
     run_under_load(&fixture, || {
         let relayout = fixture.run_json_command("table relayout --config editor.toml --row-bytes 16384");
         fixture.get_value("key-499", relayout["version"].as_u64().unwrap());
