@@ -34,6 +34,9 @@ const ALIGNED_TEXTS = [
   "A   | B\n+++ | ---\n+   | +",
   "Medication\tAM\tPM\nASA\t\t5\t6\nParacetamol\t7\t8",
   "Drug\t\tChildren\tAdults\nParacetamol\t250 mg\t\t1000 mg",
+  "Drug         AM     PM\nAmoxicillin  5\nLisinopril          7\nWARFARIN MR  3".replaceAll("  ", "\u00a0\u00a0"),
+  TABLE.replaceAll("  ", "\u00a0 "),
+  TABLE.replaceAll("  ", "\u2007\u2007"),
 ];
 
 /** Neither an editor's stops nor fields fit all lines of these. */
@@ -45,6 +48,11 @@ const AMBIGUOUS_TEXTS = [
   "Drug\tAM\tPM\nRamipril\t5\nASA\t\t6",
   "Medication\tAM\tPM\nASA\t\t5\t6\nDaily limit\t40",
   "Drug\tMorning\tEvening\nSimvastatin\t\t5 mg\twith food\nRamipril\t5 mg\t\tfasting",
+  "Adults\tChildren\n1000 mg\t250 mg\nAdults, daily limit:\t4000 mg",
+  "Drug\tChildren\tAdults\nASA\t250 mg\t500 mg\n## Daily limit\nASA\t4000 mg",
+  "Children\tAdults\nASA\t250 mg\t500 mg",
+  "AM\tPM\n1\t2\n-\t5",
+  "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg",
 ];
 
 /** A text, a heading or cell, and the cell that must start below it. Each tab starts the next column. */
@@ -63,8 +71,9 @@ function generateTable(seed: number): string {
   const pickItem = createItemPicker(`table/${seed}`);
   const generateCell = (): string =>
     pickItem(["", "5 mg", "> 38 °C", "- 2", "Adults", "**1**", "4 000 IU", "<b>", "|"]);
+  const space = seed % 3 === 2 ? "\u00a0" : " ";
   const generateRow = (): string =>
-    Array.from({ length: pickItem([2, 3, 6]) }, () => generateCell() + " ".repeat(pickItem([3, 4, 9]))).join("");
+    Array.from({ length: pickItem([2, 3, 6]) }, () => generateCell() + space.repeat(pickItem([3, 4, 9]))).join("");
   return [TABLE, ...Array.from({ length: 5 }, generateRow)].join(pickItem(["\n", "\n\n", "\r\n"]));
 }
 
@@ -147,6 +156,16 @@ describe("a text record", () => {
         assert.match(tabs[0] ?? "", /^"⇥"\d\d$/);
         assertStoredPositions(await getTab().drawGlyphs({ value: `~~~\n${value}\n~~~`, format: "markdown" }), value);
       }
+    });
+
+    test("aligns a note that has as many tabs as the table above it, which is a known issue", async () => {
+      const glyphs = await getTab().drawGlyphs({
+        value: "Adults\tChildren\n1000 mg\t250 mg\nAdult daily limit\t4000 mg",
+      });
+      const [heading, dose] = ["Children", "4000"].map(
+        (text) => findOccurrences(glyphs, text)[0]?.[0]?.x ?? assert.fail(),
+      );
+      assert.ok(Math.abs((heading ?? 0) - (dose ?? 0)) < 3);
     });
 
     test("keeps the cells of a right-to-left row in order, whatever their script", async () => {

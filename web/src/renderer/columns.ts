@@ -1,8 +1,11 @@
 // The columns of fixed-width text. A tab either starts the next field, as in a spreadsheet's export, or advances to the
-// next stop of an editor. The two differ in meaning if a tab follows a tab, which is an empty field or padding.
+// next stop of an editor. The two differ in meaning if a tab follows a tab, which is an empty field or padding,
+// and rows with different numbers of tabs do not show which field belongs to which.
 
 /** The East Asian characters and emoji that take two columns in a fixed-width font. */
 const WIDE_PATTERN = /[\u1100-\u115f\u2e80-\ua4cf\uac00-\ud7a3\uf900-\ufaff\uff00-\uff60\u{1f300}-\u{3ffff}]/gu;
+/** A bullet, or text that ends with a colon, may introduce its line. The tab after it then starts no column. */
+const LINE_LABEL_PATTERN = /^[\p{Pd}*•·▪◦]$|[:：]$/u;
 const EDITOR_STOP_DISTANCE = 8;
 const GAP_COLUMN_COUNT = 2;
 
@@ -49,10 +52,12 @@ export function selectTabLayout(lines: string[], isCode: boolean): TabLayout {
   const rows = lines.filter((line) => line.trimEnd().includes("\t")).map((line) => line.replace("\n", "").split("\t"));
   const fitsAllRows = (describeRow: (fields: string[]) => unknown): boolean =>
     rows.length > 1 && new Set(rows.map((fields) => String(describeRow(fields)))).size === 1;
-  const hasOneReading = rows.length > 1 && !lines.some((line) => line.trimEnd().includes("\t\t"));
-  if (hasOneReading) return { findStop: createFieldStops(rows), showsTabs: false };
+  const haveOneKind = fitsAllRows(([first = ""]) => LINE_LABEL_PATTERN.test(first.trim()));
+  const areFields = haveOneKind && fitsAllRows((fields) => fields.length);
+  const hasPadding = lines.some((line) => line.trimEnd().includes("\t\t"));
+  if (areFields && !hasPadding) return { findStop: createFieldStops(rows), showsTabs: false };
   // A code block declares that it is preformatted.
-  if (isCode || fitsAllRows(listEditorColumns)) return { findStop: findEditorStop, showsTabs: true };
-  if (fitsAllRows((fields) => fields.length)) return { findStop: createFieldStops(rows), showsTabs: true };
+  if (isCode || (haveOneKind && fitsAllRows(listEditorColumns))) return { findStop: findEditorStop, showsTabs: true };
+  if (areFields) return { findStop: createFieldStops(rows), showsTabs: true };
   return { findStop: (column) => column + GAP_COLUMN_COUNT, showsTabs: true };
 }

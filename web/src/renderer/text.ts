@@ -6,7 +6,7 @@ import { createElement } from "./elements.js";
 import { findDirection, hasRightToLeftText } from "./grammar.js";
 
 /** Captures the white space that may put the next character in a column. */
-const GAP_PATTERN = /( *\t[ \t]*| {2,})/;
+const GAP_PATTERN = /(\p{Zs}*\t[\p{Zs}\t]*|\p{Zs}{2,})/u;
 /** A gap that is not the double space after a sentence, the space before a bullet, or a paragraph's indentation. */
 const COLUMN_GAP_PATTERN = /(?:\S *\t|[^\s.!?] {2}|\S {3}| \| |^ {9}|^\t)[ \t]*(?![ \t]|[-•] \p{L}|$)/u;
 /** Text that is aligned by eye has its first gap within this many columns, and a longer line without gaps is prose. */
@@ -30,7 +30,12 @@ export function renderText(text: string, isCode = false): HTMLElement {
 
 /** Returns whether each line is in a paragraph whose columns must stay as stored. One line alone has no columns. */
 function findFixedLines(lines: string[]): boolean[] {
-  const gapOffsets = lines.map((line) => line.trimEnd().search(COLUMN_GAP_PATTERN));
+  const gapOffsets = lines.map((line) =>
+    line
+      .trimEnd()
+      .replace(/\p{Zs}/gu, " ")
+      .search(COLUMN_GAP_PATTERN),
+  );
   const isBlank = (index: number): boolean => !lines[index]?.trim();
   const hasColumns =
     gapOffsets.some((offset, index) => offset >= 0 && (gapOffsets[index + 1] ?? -1) >= 0) ||
@@ -68,8 +73,8 @@ function renderRow(line: string, tabLayout: TabLayout, isCode: boolean): HTMLEle
   };
   for (const [index, part] of parts.entries()) {
     if (index % 2 === 1) {
-      for (const gap of part.match(/\t| +/g) ?? []) {
-        if (gap !== "\t") appendBox("gap", gap, gap.length);
+      for (const gap of part.match(/\t|[^\t]+/g) ?? []) {
+        if (gap !== "\t") appendBox("gap", gap, countColumns(gap));
         else appendBox(tabLayout.showsTabs ? "gap tab" : "gap", gap, tabLayout.findStop(column, tabIndex++) - column);
       }
     } else if (index === parts.length - 1 && index > 0 && !isCode) {
