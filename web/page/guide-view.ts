@@ -1,6 +1,6 @@
 // The content of the open guide.
 
-import type { RenderableRecord, renderRecord } from "../src/renderer/index.js";
+import type * as Renderer from "../src/renderer/index.js";
 import { renderTitle } from "../src/renderer/title.js";
 import { getElement } from "./dom.js";
 import { closeLinkDialog, openLinkDialog } from "./link-dialog.js";
@@ -8,7 +8,7 @@ import { translation } from "./localization.js";
 
 export interface Guide {
   key: string;
-  record: RenderableRecord & { value: Uint8Array<ArrayBuffer> };
+  record: Renderer.RenderableRecord & { value: Uint8Array<ArrayBuffer> };
   /** Says where the record came from. */
   notice: string;
 }
@@ -21,15 +21,16 @@ const downloadLink = getElement<HTMLAnchorElement>("guide-download");
 /** The guide's element must be displayed, because the layout of a table depends on its width. */
 export function drawGuide(
   { key, record, notice }: Guide,
-  render: typeof renderRecord,
+  { decodeTitle, renderRecord }: typeof Renderer,
   onKeyLink: (key: string) => void,
 ): void {
-  if (record.title) renderTitle(getElement("guide-title"), record.title, record.language);
+  const title = decodeTitle(record);
+  if (title) renderTitle(getElement("guide-title"), title, record.language);
   else renderTitle(getElement("guide-title"), key);
   getElement("guide-verification").textContent = notice;
   renderTitle(getElement("guide-key"), key);
   const options = { onExternalLink: openLinkDialog, onKeyLink, headingLevel: HEADING_LEVEL, messages: translation };
-  const isText = render(getElement("guide-text"), record, options);
+  const isText = renderRecord(getElement("guide-text"), record, options);
   getElement("guide-binary").hidden = isText;
   if (!isText) downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
 }

@@ -80,12 +80,12 @@ function openGuide(key: string, absenceMessage: "notFound" | "removedGuide" = "n
   return runAction(
     { kind: "opening", text: key },
     (client, options) => Promise.all([client.get(key, options), pendingRenderer]),
-    ([result, { renderRecord }]) => {
+    ([result, renderer]) => {
       if (result.status !== "found")
         return showMessage("status", formatMessage(absenceMessage, { version: result.version }));
       showMessage("status", resultsDescription);
       const notice = formatMessage("verified", { version: result.version });
-      showGuide(() => drawGuide({ key, record: result, notice }, renderRecord, followKeyLink));
+      showGuide(() => drawGuide({ key, record: result, notice }, renderer, followKeyLink));
     },
   );
 }

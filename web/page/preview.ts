@@ -1,18 +1,18 @@
 // The script of `tpir preview`, which puts a file's record in the page in place of the client's configuration.
 
-import { type RenderableRecord, renderRecord } from "../src/renderer/index.js";
+import * as renderer from "../src/renderer/index.js";
 import { getElement, readMetaJson } from "./dom.js";
 import { drawGuide } from "./guide-view.js";
 import { formatMessage } from "./localization.js";
 
 const { key, valueBase64, ...fields } = readMetaJson<
-  Omit<RenderableRecord, "value"> & { key: string; valueBase64: string }
+  Omit<renderer.RenderableRecord, "value"> & { key: string; valueBase64: string }
 >("config");
 const record = { ...fields, value: Uint8Array.from(atob(valueBase64), (character) => character.charCodeAt(0)) };
 
 getElement("search-view").hidden = true;
 getElement("guide").hidden = false;
 for (const button of document.querySelectorAll(".back")) button.remove();
-drawGuide({ key, record, notice: formatMessage("preview") }, renderRecord, (linkedKey) => {
+drawGuide({ key, record, notice: formatMessage("preview") }, renderer, (linkedKey) => {
   alert(`${formatMessage("keyLabel")}: ${linkedKey}`);
 });

@@ -145,6 +145,13 @@ describe("the page's interface", () => {
         assert.equal(await readTitle("#hits .title"), "4000IU");
       });
 
+      test("decodes the title of an HTML guide as the list does", async () => {
+        const reader = getReader();
+        await reader.openFirstHit("levothyroxine");
+        assert.equal(await reader.getText("#guide-title"), "Levothyroxine <5 µg <b>");
+        assert.equal(await reader.getText("#guide-text"), "Daily");
+      });
+
       test("says above the list that its results are approximate", async () => {
         const reader = getReader();
         await reader.searchTitles("kidny stones");

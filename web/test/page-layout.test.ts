@@ -23,7 +23,9 @@ const DRAWN_TEXTS: [string, TextRecord["format"], string][] = [
   ["Give 2[5](tel:5) or [1](tel:1)*5* mg", "markdown", "Give2[5](tel:5)or[1](tel:1)*5*mg"],
   ["Take 2~3 tablets every 4~6 hours, ~5 ml~", "markdown", "Take2~3tabletsevery4~6hours,~5ml~"],
   ["Don`t and can`t", "text", "Don`tandcan`t"],
-  ['{"dose_2_5": "daily", "mg": "a", "mmol": "b", "dose_mIU": "c"}', "json", "Dose2_5dailymgammolbDosemIUc"],
+  ['{"dose_2_5": "daily", "mg": "a", "mmol": "b", "dose_mIU": "c"}', "json", "dose2_5dailymgammolbdosemIUc"],
+  ['{"mrem": "a", "msv": "b", "mgPerKg": "c", "doseMbq": "d"}', "json", "mremamsvbmgPerKgcdoseMbqd"],
+  ["Week 1<b>\u200b</b>5 mg", "html", "Week1\ufffd5mg"],
   ...(["text", "markdown", "html"] as const).flatMap((format): [string, typeof format, string][] => [
     ["Give 5\u00ad10 mg at \u00ad20 °C", format, "Give5-10mgat-20°C"],
     ["Week 1\u200b5 mg, 2\u001e5 mg", format, "Week1\ufffd5mg,2\ufffd5mg"],
@@ -219,14 +221,24 @@ describe("the layout of a guide", () => {
       for (const { lines } of CONTEXTS) {
         const glyphs = await drawGlyphs({ value: lines.map(({ text }) => text).join("\n\n") });
         for (const { text, expectedValue } of lines) {
-          const drawnGlyphs = findGlyphs(glyphs, expectedValue).filter(
-            ({ character }) => !/[:,=/+-]/.test(character) || text.startsWith("Give"),
+          const valueGlyphs = findGlyphs(glyphs, expectedValue);
+          // A separator before a line break ends its right-to-left line, so it is left of the piece that it follows.
+          const lineEnds = valueGlyphs.filter(
+            (glyph, index) =>
+              /[:,=/+-]/.test(glyph.character) &&
+              !text.startsWith("Give") &&
+              !isOnSameLine(glyph, valueGlyphs[index + 1] ?? glyph),
           );
-          const expectedPattern = drawnGlyphs
-            .map(({ character }) => character.replace(/[^\w]/, "\\$&"))
-            .join("[:,=/+-]?");
-          const drawnText = readDrawnText(glyphs, drawnGlyphs);
-          assert.match(drawnText, new RegExp(`^${expectedPattern}$`), text);
+          const otherGlyphs = valueGlyphs.filter((glyph) => !lineEnds.includes(glyph));
+          assert.equal(
+            readDrawnText(glyphs, otherGlyphs),
+            otherGlyphs.map(({ character }) => character).join(""),
+            text,
+          );
+          for (const separator of lineEnds) {
+            const line = otherGlyphs.filter((glyph) => isOnSameLine(glyph, separator));
+            assert.ok(separator.isVisible && line.length > 0 && line.every(({ x }) => x > separator.x), text);
+          }
         }
       }
     });

@@ -114,6 +114,43 @@ describe("a Markdown record", () => {
       await assertDrawnAsHtml(getTab(), [
         ["---\r\ntitle: Fever\r\ntags:\r\n  - child\r\n---\r\nRest.", "<p>Rest.</p>"],
         ["---\n\nTake 5 mg.\n\n---\nRest.", "<hr><p>Take 5 mg.</p><hr><p>Rest.</p>"],
+        ["---\n# comment\ntitle: Fever\n---\nRest.", "<p>Rest.</p>"],
+        ["---\nlast reviewed: 2020\n\ntags:\n- child\nsummary: >\n  One\n\n  two\n...\nRest.", "<p>Rest.</p>"],
+        ...[
+          "Adults: 500 mg every 6 hours.\n\n**Never take more than 8 tablets in 24 hours.**\n",
+          "Adults: 500 mg\nChildren: 250 mg",
+          "dose: 500 mg\n\nNever more than 4 g.\n",
+          "dose: 500 mg\n\n- Never more than 4 g.\n",
+          "warning: **Never more than 4 g.**\n",
+          "# Never more than 4 g",
+        ].map((block): [string, string] => [
+          `---\n${block}\n---\nRest.`,
+          convertByReference(`---\n${block}\n---\nRest.`),
+        ]),
+      ]);
+    });
+
+    test("loses no text to words in angle brackets, and uses the first definition of a footnote", async () => {
+      const texts = [
+        "title",
+        "script",
+        "style",
+        "textarea",
+        "plaintext",
+        "template",
+        "select",
+        "dose",
+        "ten kg and age ",
+      ].map((tag) => `The <${tag}> of it. Take 5 mg.`);
+      const repeatedFootnote = "x[^a]\n\n[^a]: first\n[^a]: second";
+      await assertDrawnAsHtml(getTab(), [
+        ...texts.map((text): [string, string] => [
+          `${text}\n\nNever more.`,
+          `<p>${text.replace("<", "&lt;")}<p>Never more.`,
+        ]),
+        ["Take 5 mg. <noscript>Max 4 g</noscript>", "<p>Take 5 mg. Max 4 g"],
+        ["Take <script>1</script>5 mg.", "<p>Take 5 mg."],
+        [repeatedFootnote, convertByReference(repeatedFootnote)],
       ]);
     });
 

@@ -8,11 +8,14 @@ import { runProgram, runTpir, startPageServer, TestCluster, TPIR } from "./suppo
 import { describeInBrowsers } from "./support/deployment.js";
 
 const AMBIGUOUS_GUIDE = "# جرعة\n\nالأدرينالين 1 : 1000 فقط\n";
+const STYLED_GUIDE =
+  '<style>.a { vertical-align: super }</style><p>10<span class="a">9</span>, 5 <span style="font-family: Symbol">m</span>g';
 const WARNING_PATTERN =
   /warning: "[\w.]+", line 3: "1 : 1000" can be read from either end.*\nwarning: .*<span dir="ltr">/;
 
 let cluster: TestCluster;
 let preview: { url: string; stop: () => void };
+let htmlPreview: typeof preview;
 
 function getPath(name: string): string {
   return join(cluster.temporaryDirectory, name);
@@ -23,9 +26,12 @@ describe("an author's checks", () => {
     cluster = await TestCluster.create([{ key: "a", value: "b" }]);
     await writeFile(getPath("draft.md"), "");
     preview = await startPageServer("preview", getPath("draft.md"), "--language", "ar", "--title", "%TITLE% <b>");
+    await writeFile(getPath("styled.html"), STYLED_GUIDE);
+    htmlPreview = await startPageServer("preview", getPath("styled.html"));
   });
   after(async () => {
     preview?.stop();
+    htmlPreview?.stop();
     await cluster?.destroy();
   });
 
@@ -43,6 +49,15 @@ describe("an author's checks", () => {
         await writeFile(getPath("draft.md"), "**Edited**");
         await reader.page.reload();
         assert.equal(await reader.getText("#guide-text strong"), "Edited");
+      });
+
+      test("preview reads the styles of a record, which the page's policy does not apply", async () => {
+        const reader = getReader();
+        await reader.page.goto(htmlPreview.url);
+        assert.equal(await reader.getText("#guide-text"), "109, 5 μg");
+        assert.deepEqual(await reader.listTexts("#guide-text sup"), ["9"]);
+        // Browsers report the styles of the sanitizer's document.
+        for (const error of reader.errors.splice(0)) assert.match(error, /style-src/);
       });
     },
   );

@@ -5,21 +5,18 @@
 
 import { LINE_SEPARATOR_PATTERN, normalizeLineSeparators, replaceInvisibleCharacters } from "./characters.js";
 import { createElement } from "./elements.js";
-import { findDirection, hasRightToLeftText, listRuns, type TextRange } from "./grammar.js";
+import { excludeConnectors, findDirection, hasRightToLeftText, listRuns, type TextRange } from "./grammar.js";
+import { INLINE_SELECTOR, OBJECT_REPLACEMENT_CHARACTER } from "./inline-text.js";
 import { listLineBreaks } from "./line-breaks.js";
+import { joinSplitValues } from "./split-values.js";
 
-/** The text of any other element is ordered apart from the text around it. */
-const INLINE_SELECTOR =
-  ":is(a, abbr, b, cite, code, del, dfn, em, i, ins, kbd, mark, q, s, samp, small, span, strong, sub, sup, time, u, var)" +
-  ":not([dir], .cell, .footnote-ref)";
 /** These keep the order of the text beside them. Any other element that is not inline ends a line. */
-const ISOLATED_SELECTOR = "bdi, img, .footnote-ref, :is(a, b, code, em, i, span, strong)[dir]";
+const ISOLATED_SELECTOR = `bdi, img, .footnote-ref, ${INLINE_SELECTOR}[dir]`;
 /** All rows of a table or of a text must start at the same edge. A line break has no direction of its own. */
 const ROW_SELECTOR = "thead, tbody, tfoot, tr, .row, br";
 const PREFORMATTED_SELECTOR = "pre, .tpir-text";
 /** These markers are `br` elements. After a line feed of the style sheet, Firefox moves a digit to the wrong end. */
 const BREAK_CLASS_NAME = "tpir-break";
-const OBJECT_REPLACEMENT_CHARACTER = "\ufffc";
 /** The algorithm also reorders Arabic-Indic digits in left-to-right text, and any digits after these controls. */
 const REORDERING_PATTERN = /[\u0660-\u066c\u202b\u202e\u2067]/;
 /** Digits with their sign and the separators between them. */
@@ -48,14 +45,15 @@ export function arrangeText(block: HTMLElement, inheritedDirection = "ltr", isDe
   if (isDeclared || block.matches(ROW_SELECTOR)) block.dir ||= inheritedDirection;
   else block.dir = findBlockDirection(block) ?? inheritedDirection;
   const direction = block.dir;
+  joinSplitValues(block);
   const isPreformatted = block.closest(PREFORMATTED_SELECTOR) !== null;
   // A string stands for an element that is arranged by itself.
   const parts: (Text | string)[] = [];
   const collectParts = (parent: Element): void => {
     for (const node of [...parent.childNodes]) {
       if (node instanceof Text) for (const part of normalizeText(node, isPreformatted)) parts.push(part);
-      else if (!(node instanceof HTMLElement)) continue;
-      else if (node.matches(INLINE_SELECTOR)) collectParts(node);
+      else if (!(node instanceof HTMLElement) || node.hidden) continue;
+      else if (node.matches(INLINE_SELECTOR) && !node.matches(ISOLATED_SELECTOR)) collectParts(node);
       else {
         parts.push(node.matches(ISOLATED_SELECTOR) ? OBJECT_REPLACEMENT_CHARACTER : "\n");
         arrangeText(node, direction, isDeclared);
@@ -80,7 +78,7 @@ export function arrangeText(block: HTMLElement, inheritedDirection = "ltr", isDe
 /** Returns the direction of the first letter in `parent`, without the labels that the renderer has added. */
 function findBlockDirection(parent: Node): string | undefined {
   for (const node of parent.childNodes) {
-    if (node instanceof Element && node.matches(".callout-title, .omitted")) continue;
+    if (node instanceof Element && node.matches(".callout-title, .omitted, [hidden]")) continue;
     const direction = node instanceof Text ? findDirection(node.data) : findBlockDirection(node);
     if (direction) return direction;
   }
@@ -124,15 +122,6 @@ function listMarkers(line: string, lineOffset: number, isRightToLeft: boolean): 
   return [...pieceMarkers, ...breakMarkers]
     .sort((first, second) => getOrder(first) - getOrder(second))
     .map((marker) => ({ ...marker, offset: lineOffset + marker.offset }));
-}
-
-/** A symbol that touches a right-to-left letter joins that word to the piece, as Hebrew's hyphen after a prefix does. */
-function excludeConnectors(line: string, { start, end }: TextRange): TextRange {
-  const isConnector = (offset: number, letterOffset: number): boolean =>
-    /[\p{Pd}+*]/u.test(line.charAt(offset)) &&
-    /\p{L}|\p{M}/u.test(line.charAt(letterOffset)) &&
-    hasRightToLeftText(line.charAt(letterOffset));
-  return { start: start + Number(isConnector(start, start - 1)), end: end - Number(isConnector(end - 1, end)) };
 }
 
 /** Returns the numbers in which a browser could otherwise break the line. A table has no width to spare for units. */

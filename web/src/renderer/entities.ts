@@ -1,7 +1,7 @@
 // The build uses this module for the `entities` package, whose table of names is a third of the Markdown parser's size.
 // The browser has the same table.
 
-import { sanitizeHtml } from "./html.js";
+import { sanitizeHtml } from "./sanitizer.js";
 
 /** Parsing a document for each reference would be slow. */
 const MAX_CACHE_SIZE = 4096;

@@ -69,10 +69,7 @@ export function listRuns(line: string, isRightToLeft: boolean): Run[] {
     if (MARKED_PATTERN.test(text)) {
       return [{ pieces: [{ start: index + 1, end: index + text.length - 1 }], isAmbiguous: false, isMarked: true }];
     }
-    const pieces = Array.from(text.matchAll(PIECE_PATTERN), (piece) => ({
-      start: index + piece.index,
-      end: index + piece.index + piece[0].length,
-    }));
+    const pieces = listPieces(text, index);
     const [first, last] = [pieces[0], pieces.at(-1)];
     if (!first || !last) return [];
     const isWholeLine = text === line;
@@ -83,4 +80,25 @@ export function listRuns(line: string, isRightToLeft: boolean): Run[] {
     if (isLeftToRightText) return [{ pieces: [{ start: first.start, end: last.end }], isAmbiguous: false }];
     return [{ pieces, isAmbiguous: pieces.length > 1 && !NUMBER_LIST_PATTERN.test(text) }];
   });
+}
+
+/** Returns the pieces of `text`, which has no directional mark, whatever the direction of its block. */
+export function listWrittenPieces(text: string): TextRange[] {
+  return [...text.matchAll(RUN_PATTERN)].flatMap((run) => listPieces(run[0], run.index));
+}
+
+function listPieces(run: string, runOffset: number): TextRange[] {
+  return Array.from(run.matchAll(PIECE_PATTERN), ({ 0: piece, index }) => ({
+    start: runOffset + index,
+    end: runOffset + index + piece.length,
+  }));
+}
+
+/** A symbol that touches a right-to-left letter joins that word to the piece, as Hebrew's hyphen after a prefix does. */
+export function excludeConnectors(line: string, { start, end }: TextRange): TextRange {
+  const isConnector = (offset: number, letterOffset: number): boolean =>
+    /[\p{Pd}+*]/u.test(line.charAt(offset)) &&
+    /\p{L}|\p{M}/u.test(line.charAt(letterOffset)) &&
+    hasRightToLeftText(line.charAt(letterOffset));
+  return { start: start + Number(isConnector(start, start - 1)), end: end - Number(isConnector(end - 1, end)) };
 }

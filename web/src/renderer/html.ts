@@ -1,63 +1,25 @@
 // Turns HTML, also that of Markdown, into elements that run no script and request nothing.
 
-import createSanitizer, { type Config, type DOMPurify } from "dompurify";
+import { isHiddenByStyle, replaceStyles } from "./dropped-styles.js";
 import { createElement, renameElement } from "./elements.js";
 import { isExternalUrl, markLink } from "./links.js";
 import type { RendererMessages } from "./options.js";
+import { createNotice, droppedStyles, REPLACED_TAGS, sanitizeHtml } from "./sanitizer.js";
 import { renderText } from "./text.js";
 
-const STRUCTURAL_TAGS =
-  "a abbr b bdi blockquote br caption cite code dd del details dfn div dl dt em figcaption figure h1 h2 h3 h4 h5 h6 hr " +
-  "i img ins kbd li mark ol p pre q s samp small span strong sub summary sup table tbody td tfoot th thead time tr u ul var";
-/** The page has its own landmarks and no forms. Unwrapping these elements instead would join the text of two of them. */
-const REPLACED_TAGS = {
-  div: "address article aside center dialog fieldset footer form header hgroup legend main nav search section",
-  bdi: "bdo",
-  s: "strike",
-  ul: "dir menu",
-};
-/** Their content cannot be shown, so a notice takes their place. */
-const OMITTED_TAGS = "audio canvas embed iframe math object select svg textarea video".split(" ");
 /** The classes that markdown.ts writes. */
 const CLASS_PATTERN = /^(?:callout-[a-z]+|task(?: done)?|footnotes|footnote-ref)$/;
 const RASTER_IMAGE_PATTERN = /^data:image\/(?:avif|gif|jpeg|png|webp)[;,]/i;
-
-const SANITIZER_CONFIG: Config & { RETURN_DOM: true } = {
-  ALLOWED_TAGS: [STRUCTURAL_TAGS, ...Object.values(REPLACED_TAGS)].flatMap((tags) => tags.split(" ")),
-  ALLOWED_ATTR:
-    "align alt class colspan data-marker dir hidden href id lang open reversed rowspan scope src start title type value".split(
-      " ",
-    ),
-  ALLOW_ARIA_ATTR: false,
-  ALLOW_DATA_ATTR: false,
-  ADD_URI_SAFE_ATTR: ["data-marker"],
-  ADD_FORBID_CONTENTS: [...OMITTED_TAGS, "button"],
-  SANITIZE_NAMED_PROPS: true,
-  WHOLE_DOCUMENT: true,
-  RETURN_DOM: true,
-};
-
-let sanitizer: DOMPurify | undefined;
-
-/** Returns the body of a document that has no window, and so loads no resource. */
-export function sanitizeHtml(html: string): HTMLElement {
-  if (!sanitizer) {
-    sanitizer = createSanitizer(window);
-    sanitizer.addHook("uponSanitizeElement", (node, { tagName }) => {
-      if (!OMITTED_TAGS.includes(tagName) || (node as Element).getAttribute("aria-hidden") === "true") return;
-      const notice = node.ownerDocument?.createElement("bdi");
-      notice?.classList.add("omitted");
-      if (notice) node.parentNode?.insertBefore(notice, node);
-    });
-  }
-  // Without support, the sanitizer would return its input.
-  if (!sanitizer.isSupported) throw new Error("this browser does not support the HTML sanitizer");
-  const root = sanitizer.sanitize(html, SANITIZER_CONFIG) as HTMLElement;
-  return root.querySelector("body") ?? root.ownerDocument.createElement("body");
-}
+/** Follows the record. It is missing from the document if a tag, a comment or a script of the record does not end. */
+const END_MARKER = '<hr class="tpir-end-of-record" hidden>';
 
 export function renderHtml(html: string, messages: RendererMessages): HTMLElement {
-  const body = sanitizeHtml(html);
+  const body = sanitizeHtml(html + END_MARKER);
+  const endMarker = body.querySelector("hr.tpir-end-of-record");
+  if (endMarker) endMarker.remove();
+  else if (!body.lastElementChild?.matches("bdi.omitted")) body.append(createNotice(body.ownerDocument));
+  for (const element of body.querySelectorAll("*")) replaceHiddenContent(element);
+  replaceStyles(body, droppedStyles);
   // An image starts to load when the page's document adopts it, so these steps come first.
   for (const element of body.querySelectorAll(":not(img)[src], :not(a)[href]")) {
     for (const name of ["src", "href"]) element.removeAttribute(name);
@@ -89,6 +51,22 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
     renameElement(block, "div").replaceChildren(content);
   }
   return container;
+}
+
+/** A script of the author's site may have revealed what a style hides, so the reader is told of it. */
+function replaceHiddenContent(element: Element): void {
+  const style = droppedStyles.get(element);
+  if (!style || !isHiddenByStyle(style)) return;
+  const hasContent = element.textContent?.trim() || element.querySelector("img, .omitted");
+  const notices = hasContent ? [createNotice(element.ownerDocument)] : [];
+  const isCell = element.matches("td, th");
+  if (isCell && style.declaration.display !== "none") element.replaceChildren(...notices);
+  else if (isCell || element.matches("tr, thead, tbody, tfoot")) {
+    const table = element.closest("table");
+    if (!table?.nextElementSibling?.matches("bdi.omitted")) table?.after(...notices);
+    element.setAttribute("hidden", "");
+  } else if (element.matches("li, dt, dd, caption, summary")) element.replaceChildren(...notices);
+  else element.replaceWith(...notices);
 }
 
 /** Any image that is not in the record becomes its description, with a link if it is on another site. */

@@ -9,6 +9,7 @@ import { convertMarkdown } from "./markdown.js";
 import ENGLISH_MESSAGES from "./messages.json" with { type: "json" };
 import type { RenderableRecord, RendererMessages, RenderOptions } from "./options.js";
 import { fitContent } from "./overflow.js";
+import { sanitizeHtml } from "./sanitizer.js";
 import { renderText } from "./text.js";
 import { declareLanguage } from "./title.js";
 
@@ -27,13 +28,19 @@ export function renderRecord(container: Element, record: RenderableRecord, optio
   const root = createElement("div", { className: "tpir-record" }, [
     renderStructure(text, record.format, messages) ?? renderText(text),
   ]);
-  renumberHeadings(root, record.title, options.headingLevel ?? 2);
+  renumberHeadings(root, decodeTitle(record), options.headingLevel ?? 2);
   declareLanguage(root, record.language);
   arrangeText(root);
   connectLinks(root, options);
   container.append(root);
   fitContent(root, messages);
   return true;
+}
+
+/** Returns the title of `record` as a search lists it: that of an HTML record has its character references decoded. */
+export function decodeTitle({ title, format }: Pick<RenderableRecord, "title" | "format">): string | undefined {
+  if (format !== "html" || !title?.includes("&")) return title;
+  return sanitizeHtml(`<p>${title.replaceAll("<", "&lt;")}`).textContent ?? "";
 }
 
 function decodeText(bytes: Uint8Array): string | undefined {

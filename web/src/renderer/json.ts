@@ -34,13 +34,11 @@ export function renderJson(source: string, messages: RendererMessages): HTMLElem
   return root && errors.length === 0 ? renderValue(root, 0) : undefined;
 }
 
-/** Splits `opening_hours` and `openingHours` into words. Units such as `mIU`, `mg` and `mmol` keep their case. */
+/** Splits `opening_hours` and `openingHours` into words. No letter changes its case, because `mrem` is not `Mrem`. */
 function formatLabel(name: string): string {
   return name
     .replace(/\d_(?=\d)|_/g, (match) => (match === "_" ? " " : match))
-    .replace(/(\p{Ll}{2})(\p{Lu})(?=\p{Ll}{2})/gu, (_, end: string, start: string) => `${end} ${start.toLowerCase()}`)
-    .replace(/(\p{Ll}{3})(?=\p{Lu})/gu, "$1 ")
-    .replace(/^(?![mnpuµμ](?:cg|mol|eq|iu|osm))\p{Ll}(?=\p{Ll}{2})/u, (letter) => letter.toUpperCase());
+    .replace(/(\p{Ll}{2})(?=\p{Lu})/gu, "$1 ");
 }
 
 function renderScalar(node: JsonNode, source: string, messages: RendererMessages): HTMLElement {

@@ -3,9 +3,15 @@
 
 import createParser, { type StateBlock, type StateInline, type Token } from "markdown-it";
 import addFootnotes from "markdown-it-footnote";
+import { removeFrontMatter } from "./front-matter.js";
 import type { RendererMessages } from "./options.js";
+import { OMITTED_TAGS } from "./sanitizer.js";
 
-const FRONT_MATTER_PATTERN = /^---[ \t]*\r?\n[\w-]+:.*\r?\n(?:.*\r?\n)*?(?:---|\.\.\.)[ \t]*(?:\r?\n|$)/;
+/** The start of each element that would take all text after it if its end tag were missing. */
+const CONTAINER_TAG_PATTERN = new RegExp(
+  `<(${[...OMITTED_TAGS.filter((tag) => tag !== "embed" && tag !== "input"), "datalist", "rp", "script", "style", "template"].join("|")})(?=[\\s/>])`,
+  "gi",
+);
 const ALERT_PATTERN = /^\[!(note|tip|important|warning|caution)\][ \t]*(?:\n|$)/i;
 const TASK_PATTERN = /^\[([ xX])\][ \t\n]+(?=\S)/;
 /** The parser drops what is nested over 100 levels deep. A phone has no width for even this many. */
@@ -21,6 +27,8 @@ parser.block.ruler.at("table", parseTableWithSurplusCells, { alt: ["paragraph", 
 parser.core.ruler.before("inline", "markers", ({ tokens, env }) =>
   convertMarkers(tokens, env.messages as RendererMessages),
 );
+parser.core.ruler.before("footnote_tail", "first_footnote", ({ tokens }) => ignoreRepeatedFootnotes(tokens));
+parser.renderer.rules.html_inline = (tokens, index) => escapeUnknownTag(tokens[index]?.content ?? "");
 parser.renderer.rules.footnote_block_open = () => '<section class="footnotes"><ol>';
 // GitHub gives every reference to a footnote the same number.
 parser.renderer.rules.footnote_caption = (tokens, index) => `[${Number(tokens[index]?.meta?.id) + 1}]`;
@@ -28,7 +36,7 @@ parser.renderer.rules.footnote_caption = (tokens, index) => `[${Number(tokens[in
 /** Returns `undefined` if `source` is nested too deeply. */
 export function convertMarkdown(source: string, messages: RendererMessages): string | undefined {
   const environment = { messages };
-  const tokens = parser.parse(source.replace(FRONT_MATTER_PATTERN, ""), environment);
+  const tokens = parser.parse(removeFrontMatter(source), environment);
   if (tokens.some((token) => token.level > MAX_NESTING_LEVEL)) return undefined;
   for (const token of tokens) {
     if (token.children) restoreDelimitersBetweenDigits(token.children);
@@ -41,7 +49,33 @@ export function convertMarkdown(source: string, messages: RendererMessages): str
     if (alignment) token.attrs = [["align", alignment]];
   }
   // The `body` tag keeps leading elements out of the head, as in a fragment.
-  return `<body>${parser.renderer.render(tokens, parser.options, environment)}`;
+  return `<body>${escapeUnclosedTags(parser.renderer.render(tokens, parser.options, environment))}`;
+}
+
+/** Angle brackets around words that name no element of HTML are text, as in `if <ten kg and age >2`. */
+function escapeUnknownTag(tag: string): string {
+  const name = /^<\/?([a-z][a-z\d]*)[\s/>]/i.exec(tag)?.[1];
+  const isUnknown = name && document.createElement(name) instanceof HTMLUnknownElement;
+  // The parser of HTML reads the content of these two in another namespace.
+  return isUnknown && !/^(?:math|svg)$/i.test(name) ? parser.utils.escapeHtml(tag) : tag;
+}
+
+/** A start tag such as `<title>` is text if no end tag follows it. */
+function escapeUnclosedTags(html: string): string {
+  const lastEndOffsets = new Map<string, number>();
+  for (const { 1: name = "", index } of html.matchAll(/<\/(\w+)/g)) lastEndOffsets.set(name.toLowerCase(), index);
+  return html.replace(CONTAINER_TAG_PATTERN, (tag, name: string, offset: number) =>
+    (lastEndOffsets.get(name.toLowerCase()) ?? 0) > offset ? tag : `&lt;${name}`,
+  );
+}
+
+/** The plug-in uses the last definition of a label, and GitHub the first. No reference has an empty label. */
+function ignoreRepeatedFootnotes(tokens: Token[]): void {
+  const labels = new Set<unknown>();
+  for (const token of tokens.filter(({ type }) => type === "footnote_reference_open")) {
+    if (labels.has(token.meta?.label)) token.meta = { label: "" };
+    labels.add(token.meta?.label);
+  }
 }
 
 /** Makes the asterisk of `2*5 ml` text, so that it pairs with no other delimiter. GitHub also reads `~~~` as text. */

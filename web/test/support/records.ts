@@ -83,6 +83,12 @@ export const RECORDS = [
     value: `${ARABIC_DOSE}\n${ENGLISH_DOSE}\n\n- ${ARABIC_DOSE}\n- ${ENGLISH_DOSE}\n\n| العمر | الجرعة |\n|---|---|\n| ${ARABIC_DOSE} | ${ENGLISH_DOSE} |`,
   },
   { key: "guide/vitamin", title: "فيتامين 4 000 IU", value: "Colecalciferol بجرعة", value_language: "ar" },
+  {
+    key: "guide/thyroid",
+    title: "Levothyroxine &lt;5 &micro;g <b>",
+    value: "<h1>Levothyroxine &lt;5 µg &lt;b></h1><p>Daily",
+    value_format: "html",
+  },
   { key: "hospital/dothan", title: "Memorial Hospital", value: "Dothan" },
   { key: "hospital/salem", title: "Memorial  Hospital", value: "Salem" },
   { key: "hospital/park", title: "Memorial Hospital Park", value: "Park" },

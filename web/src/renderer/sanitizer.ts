@@ -1,0 +1,95 @@
+// The allow-list of HTML. An element that a browser would show keeps its text, or leaves a notice.
+
+import createSanitizer, { type Config, type DOMPurify } from "dompurify";
+import type { ElementStyles } from "./dropped-styles.js";
+import { matchStyleRules, readElementStyle } from "./styles.js";
+
+const STRUCTURAL_TAGS =
+  "a abbr b bdi blockquote br caption cite code dd del details dfn div dl dt em figcaption figure h1 h2 h3 h4 h5 h6 hr " +
+  "i img ins kbd li mark ol p pre q s samp small span strong sub summary sup table tbody td tfoot th thead time tr u ul var";
+/** The page has its own landmarks and no forms. Unwrapping these elements instead would join the text of two of them. */
+export const REPLACED_TAGS = {
+  div: "address article aside center dialog fieldset footer form header hgroup legend main nav search section",
+  bdi: "bdo",
+  pre: "listing",
+  s: "strike",
+  ul: "dir menu",
+};
+/** Their content cannot be shown, so a notice replaces them. */
+export const OMITTED_TAGS = (
+  "audio canvas embed iframe input math meter noembed noframes object plaintext progress select svg textarea title " +
+  "video xmp"
+).split(" ");
+/** A browser shows no content for these. */
+export const UNDRAWN_TAGS =
+  "area base col colgroup datalist head link meta param rp script source style template track wbr".split(" ");
+const ALLOWED_TAGS = [STRUCTURAL_TAGS, ...Object.values(REPLACED_TAGS)].flatMap((tags) => tags.split(" "));
+
+const SANITIZER_CONFIG: Config & { RETURN_DOM: true } = {
+  ALLOWED_TAGS,
+  ALLOWED_ATTR:
+    "align alt class colspan data-marker dir hidden href id lang open reversed rowspan scope src start title type value".split(
+      " ",
+    ),
+  ALLOW_ARIA_ATTR: false,
+  ALLOW_DATA_ATTR: false,
+  ADD_URI_SAFE_ATTR: ["data-marker"],
+  FORBID_CONTENTS: [...OMITTED_TAGS, ...UNDRAWN_TAGS],
+  SANITIZE_NAMED_PROPS: true,
+  WHOLE_DOCUMENT: true,
+  RETURN_DOM: true,
+};
+
+/** The styles that the sanitizer has dropped from the elements that it returns. */
+export const droppedStyles: ElementStyles = new WeakMap();
+let sanitizer: DOMPurify | undefined;
+/** Belongs to the document that is being sanitized. */
+let ruleTexts = new Map<Element, string>();
+
+/** Returns the body of a document that has no window, and so loads no resource. */
+export function sanitizeHtml(html: string): HTMLElement {
+  if (!sanitizer) {
+    sanitizer = createSanitizer(window);
+    sanitizer.addHook("uponSanitizeElement", (node, { tagName }) => {
+      if (node instanceof Element) prepareElement(node, tagName);
+    });
+  }
+  // Without support, the sanitizer would return its input.
+  if (!sanitizer.isSupported) throw new Error("this browser does not support the HTML sanitizer");
+  const root = sanitizer.sanitize(html, SANITIZER_CONFIG) as HTMLElement;
+  ruleTexts.clear();
+  return root.querySelector("body") ?? root.ownerDocument.createElement("body");
+}
+
+/** html.ts gives an empty notice its text. */
+export function createNotice(ownerDocument: Document): HTMLElement {
+  return Object.assign(ownerDocument.createElement("bdi"), { className: "omitted" });
+}
+
+/** Runs before the sanitizer checks `element`, and adds only allowed elements. */
+function prepareElement(element: Element, tagName: string): void {
+  if (tagName === "html") ruleTexts = matchStyleRules(element);
+  if (tagName === "html" || UNDRAWN_TAGS.includes(tagName) || element.closest("head")) return;
+  const { ownerDocument } = element;
+  const isAllowed = ALLOWED_TAGS.includes(tagName) || tagName === "body";
+  const style = readElementStyle(element, ruleTexts.get(element) ?? "", isAllowed || tagName === "font");
+  if (element.matches("input[type=hidden i]")) return;
+  // The page has no search that could reveal the content of `hidden="until-found"`.
+  if (element.matches("[hidden=until-found i]")) element.removeAttribute("hidden");
+  let replacement = element;
+  if (OMITTED_TAGS.includes(tagName)) {
+    // A decoration needs no notice, but still separates the digits on both sides of it.
+    const isDecoration = element.getAttribute("aria-hidden") === "true";
+    replacement = isDecoration ? ownerDocument.createElement("span") : createNotice(ownerDocument);
+    element.before(replacement);
+    replacement.toggleAttribute("hidden", element.hasAttribute("hidden"));
+  } else if (!isAllowed) {
+    replacement = tagName === "button" ? createNotice(ownerDocument) : ownerDocument.createElement("span");
+    for (const name of ["dir", "hidden", "lang"].filter((name) => element.hasAttribute(name))) {
+      replacement.setAttribute(name, element.getAttribute(name) ?? "");
+    }
+    replacement.append(...element.childNodes);
+    element.after(replacement);
+  }
+  if (style && !droppedStyles.has(replacement)) droppedStyles.set(replacement, style);
+}

@@ -1,0 +1,76 @@
+// A style or an element that the page drops never changes a value, or removes text, without a sign of it.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { describeRenderer, type RendererTab } from "./support/renderer.js";
+
+const NOTICE = "[Content not shown]";
+
+/** HTML, and its drawn text. `^`, `_` and `~` precede a superscript, a subscript and struck text. */
+const CONVERTED_STYLES = [
+  ['50 x 10<span style="vertical-align:super">9</span>/L', "50 x 10^9/L"],
+  ['B<span style="vertical-align: sub">12</span>', "B_12"],
+  ['<style>p .b{vertical-align:super}.a{vertical-align:baseline}</style><p>10<span class="a b">9</span>', "10^9"],
+  ['50 <span style="font-family:Symbol">m</span>g', "50 μg"],
+  ['<font face="Symbol"><b>³</b> 50 \uf06d</font>g', "≥ 50 μg"],
+  ['<span style="font-family:Wingdings">û</span> aspirin', "\ufffd aspirin"],
+  ["50 <span style=\"font-family:'Segoe UI Symbol'\">mg</span>", "50 mg"],
+  ['<span style="text-decoration:line-through">500</span>250 mg', "~500250 mg"],
+  ['<style><!-- .old{text-decoration:line-through} --></style><p class="old">500 mg</p>', "~500 mg"],
+  ['5<span style="display:none">0</span> mg', `5${NOTICE} mg`],
+  ["<style>@media print{.a{display:none}}</style><p class=a>5 mg", "5 mg"],
+  ['<table><tr><td>A<td style="display:none">17<td>B</table>', `AB${NOTICE}`],
+];
+const UNKNOWN_STYLES = [
+  ['10<span class="Sup">9</span>/L', "10\ufffd9/L"],
+  ['10<span class="Sup">-3</span>', "10\ufffd-3"],
+  ['10<span style="position:relative;top:-4px">9</span>', "10\ufffd9"],
+  ['50 <span class="greek">m</span>g', "50 m\ufffdg"],
+  ['<span class="old">500</span> 250 mg', "500\ufffd 250 mg"],
+  ['<span class="box">1</span><span class="box">5</span> ml', "1\ufffd5 ml"],
+  ['<span style="display:block">1</span><span style="display:block">5</span> ml', "1\ufffd5 ml"],
+  ['1<i class="icon"></i>5 ml', "1\ufffd5 ml"],
+  ['1<svg aria-hidden="true"></svg>5 ml', "1\ufffd5 ml"],
+  ["<ruby>1<rt>5</rt></ruby> ml", "1\ufffd5 ml"],
+  ['<span style="color:red">2</span><b><span style="color:red">50</span></b> mg', "250 mg"],
+  ['<span class="n">250</span>-<span class="n">500</span><span class="unit">mg</span>', "250-500mg"],
+  ['10<sup class="power">9</sup> and 2<wbr>5', "10^9 and 25"],
+];
+const DROPPED_ELEMENTS = [
+  ["1<button>i</button>5 ml", "1[i]5 ml"],
+  ['dose <input value="250"> mg<input type="hidden">', `dose ${NOTICE} mg`],
+  ['1<progress value="1"></progress>5', `1${NOTICE}5`],
+  ["<title>Name</title><p>5 mg <noscript>Max 4 g</noscript>", "5 mg Max 4 g"],
+  ["5<label hidden>0</label><button hidden>0</button> mg", "5 mg"],
+  ...["<title>", "<script>", "<style>", "<!--", "<template>", '<b title="'].map((start) => [
+    `Take ${start} 5 mg. Never more.`,
+    `Take ${NOTICE}`,
+  ]),
+];
+
+async function assertDrawnTexts(tab: RendererTab, cases: string[][]): Promise<void> {
+  const drawnTexts = await tab.reader.page.evaluate(`${JSON.stringify(cases)}.map(([value]) => {
+    drawRecord({ value, format: "html" });
+    const read = (node) => {
+      if (node.nodeType === Node.TEXT_NODE) return node.data;
+      const text = [...node.childNodes].map(read).join("");
+      if (getComputedStyle(node).display === "none") return "";
+      return node.matches(".omitted") ? "[" + text + "]" : ({ SUP: "^", SUB: "_", S: "~" }[node.tagName] ?? "") + text;
+    };
+    return [value, read(document.getElementById("guide-text"))];
+  })`);
+  assert.deepEqual(drawnTexts, cases);
+}
+
+describe("the markup that the page drops", () => {
+  describeRenderer((getTab) => {
+    test("becomes its structural equivalent if it has one", () => assertDrawnTexts(getTab(), CONVERTED_STYLES));
+
+    test("is marked where it changes inside a number or a unit", () => assertDrawnTexts(getTab(), UNKNOWN_STYLES));
+
+    test("keeps its text, or leaves a notice", () => assertDrawnTexts(getTab(), DROPPED_ELEMENTS));
+
+    test("leaves no sign if an absent style sheet applies to a whole value, which is a known issue", () =>
+      assertDrawnTexts(getTab(), [['<span class="struck">500 mg</span> 250 mg', "500 mg 250 mg"]]));
+  });
+});
