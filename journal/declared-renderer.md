@@ -65,6 +65,40 @@ A dry run of `import` took 773 ms for 2,000 Arabic guides (8.1 MB) and 235 ms fo
   unclosed fence, `**` before a tilde, and a URL inside a broken link. The generator or the outline now excludes each. So does the spacing of a list in a quote.
   1,000 seeds then passed in both browsers, and CI runs 300.
 
+## What an independent test found
+
+A model that had not written the renderer found wrong doses and lost text in nine kinds. Four were regressions from 2dfb180. Each new test failed in both browsers
+before its fix.
+
+| Finding | Cause | Rule now |
+|---|---|---|
+| `1`, U+200F, `-2` was drawn `-21`, and Word's runs `2` and `50` were drawn `502` | The grammar ran on the stored characters, and each mark or `dir` element ended a run | `split-values.ts` first finds the pieces in the visible text, and removes each mark, pair of controls or `dir` attribute with an end inside one |
+| A styled `10⁹` became `109`, and Symbol's `µg` became `mg` | Styles and unknown elements were dropped without a trace | `dropped-styles.ts` converts four styles, and marks any other change inside a number or unit with U+FFFD |
+| A card had another column's label | The grid counted hidden cells, and any row of `th` cells replaced or extended the header | One header, at the top. If any later row could be a heading, the table scrolls |
+| A warning between two rules vanished | Only the first line of front matter was checked | Every line must fit a YAML mapping with lower-case keys |
+| `<title>` in a sentence took the rest of the guide | HTML's parser reads it as raw text | In Markdown it is text. In both formats a marker follows the record, and a notice appears if the parser swallows it |
+| Rows with single tabs were aligned by field (F364, F422) | I had checked only for consecutive tabs, and had dropped the vectors that showed it | Fields need equally many tabs in every row. The vectors are back |
+| Columns of no-break spaces had a proportional font | Only U+0020 was a gap | Every space separator is |
+| The label `mrem` became `Mrem` | A list of units exempted some labels from capitals | No letter changes its case |
+| An HTML guide's heading showed `&lt;5` | Only the index decoded titles | `decodeTitle` |
+
+- **A mark beside a space still separates.** It is the only way to say that `12 250` is two numbers. A dash that touches a number is then its sign, as it is in a
+  left-to-right line: `12 &rlm;-250` is 12 and -250.
+- **The record's own style sheet is read**, because Google Docs and Word put superscripts in classes. The browser parses it into a constructed sheet that no document
+  adopts, so it requests nothing. Conditional rules are left out, so that a rule for print hides nothing.
+- **What CSS hides becomes a notice.** Showing it turned `5` into `50`. Hiding it would silently lose the panels that the author's site opens by script.
+- **Equal classes do not prove that two runs are one number**: `<span class=box>1</span><span class=box>5</span>` may be two boxes. Touching digits are marked
+  unless the record declares the style, and that style has no box property.
+- **No YAML library.** js-yaml 5.7 is 13.3 KB after Brotli, and would not decide the case: `Adults: 500 mg` is valid YAML. Metadata with a capital key is now shown, which loses nothing.
+- **The tests for a second heading row can only withhold labels.** They guess, but a wrong guess costs scrolling, and not a dose.
+
+`renderer.js` grew from 48.4 KB to 52.0 KB after Brotli. In Chromium, once each at a load average of 90, 64 KiB took 569 ms before and 551 ms after for Markdown,
+156 and 185 ms for HTML, and 186 and 216 ms for Word's styled runs. Extreme inputs, which only an editor can store, became slower: 5,000 split ranges in one paragraph from 1.5 s to
+4.2 s, and 64 KiB of numbers inside 400 nested styled spans from 0.1 s to 4.1 s (in Firefox from 2.7 s to 12 s). Comparing styles as strings for each character took twice that.
+
+Three cases cannot be told from correct input by their characters, and are open bugs: a class of an absent style sheet on a whole value, a later heading row with
+numbers and no markup, and a note with exactly the tabs of the table above it.
+
 ## The earlier reproductions
 
 I ran 24 scripts of the page's drawing bugs, as of commit 2dfb180, on the new page. 20 found no bug, among them those of F38, F40, F41, F42, F886, F892, F895, F976
@@ -81,11 +115,11 @@ All files are in `web/test`. The layout, values and neighbours tests now draw wi
 | layout: follows the source in generated lines, titles and tables | Same title, 72 seeds instead of 36. Markdown tables are GFM or fenced. Rows with unpadded bars are no columns, ragged tabs moved to "shows every tab", and `1 : #` to the vectors |
 | layout: keeps every cell visible and in its column on a phone | layout: keeps every cell in its column on a phone, and visible unless a notice says to scroll. **Weaker in one respect:** fixed-width rows may scroll, since text may not become a table |
 | layout: keeps neighbouring values of a right-to-left line in reading order | Same title, on 92 vectors instead of 39, as text and as Markdown. It also counts the line breaks |
-| layout: draws a generated value whole, whatever words surround it | Same title and generator. A separator at a line break is not compared |
+| layout: draws a generated value whole, whatever words surround it | Same title and generator. A separator at a line break must end its line |
 | layout: shows the order of digit groups that may be two numbers with an arrow | The vectors `12 250` (one number, by the rule for groups of three), `12 25` and `800 4673` (separate lines). There is no arrow |
 | layout: keeps each generated dose under its heading beside a column without one | Same title and generator |
 | layout: is a table only if the source has one reading; gives no row the headings of an earlier table | text: has every stored character, and no table, list or link; has each character of its rows at its stored column; has each dose below its heading |
-| layout: shows the tabs of rows whose columns are in doubt | text: shows every tab, and aligns none, if its tabs have two readings. Rows with single tabs are aligned by field |
+| layout: shows the tabs of rows whose columns are in doubt | text: shows every tab, and aligns none, if its tabs have two readings. It has all the earlier vectors |
 | layout: keeps generated prose with stray white space readable on a phone | Same title, and text: wraps its prose and the last cell of a row. **Weaker in one respect:** two lines with gaps may scroll below a notice |
 | layout: links a generated phone number exactly or not at all; actions: dial exactly the stored number, or nothing | actions: same title. Only `tel:` links dial, so no other text may be a link |
 | layout: gives a line or a cell without letters the direction of its text; drops no character between two digits; breaks a line at a separator; keeps the indentation of lines | Same titles, in more formats. `&#13;` in Markdown is white space, as in CommonMark, so the test has `&#12;` |
