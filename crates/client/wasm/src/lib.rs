@@ -54,3 +54,10 @@ fn parse_milliseconds(milliseconds: f64) -> Result<Duration, JsError> {
 fn convert_to_milliseconds(duration: Duration) -> f64 {
     duration.as_secs_f64() * 1000.0
 }
+
+/// The module keeps no generator between lookups: each seed comes from `crypto.getRandomValues`.
+fn generate_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect_throw("crypto.getRandomValues failed");
+    seed
+}

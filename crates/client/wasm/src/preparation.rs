@@ -4,8 +4,7 @@ use tpir_client::{MatrixId, sans_io};
 use wasm_bindgen::prelude::*;
 
 use crate::exchange::Exchange;
-use crate::parse_milliseconds;
-use crate::session::generate_seed;
+use crate::{generate_seed, parse_milliseconds};
 
 #[wasm_bindgen]
 pub struct Preparation {

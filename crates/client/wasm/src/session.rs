@@ -11,7 +11,7 @@ use wasm_bindgen::prelude::*;
 
 use crate::planner::Planner;
 use crate::preparation::Preparation;
-use crate::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
+use crate::{convert_to_js, convert_to_milliseconds, generate_seed, parse_milliseconds};
 
 #[wasm_bindgen]
 extern "C" {
@@ -151,11 +151,4 @@ impl Session {
     pub fn start_search(&self, now_ms: f64) -> Result<Planner, JsError> {
         Ok(self.0.start_search(parse_milliseconds(now_ms)?).into())
     }
-}
-
-/// The module keeps no generator between lookups: each seed comes from `crypto.getRandomValues`.
-pub(crate) fn generate_seed() -> [u8; 32] {
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed).expect_throw("crypto.getRandomValues failed");
-    seed
 }

@@ -2,14 +2,15 @@
 //! token's text needs a new [`crate::parameters::INDEX_REVISION`].
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::boundaries::{is_hyphenated, is_unspaced_script, list_word_spans};
-use crate::labels::{Label, assign_labels};
+use crate::labels::{Label, LabelKey};
 use crate::notation::{
     format_roman_numeral, is_digit, is_symbol, join_digit_groups, normalize_characters, normalize_decimal,
     parse_roman_numeral, parse_unit,
 };
-use crate::text::{fold_word, is_stop_word, split_words};
+use crate::text::{fold_word, is_single_character_word, is_stop_word, split_words};
 
 /// Each of these folded words negates the next word that is no stop word, as does every contraction with "n't".
 #[rustfmt::skip]
@@ -317,6 +318,48 @@ fn read_unit(text: &str, tokens: &[Token]) -> String {
         (number, Some(denominator)) => [unit, "/", number, denominator].concat(),
         (word, None) => [unit, "/", word].concat(),
     }
+}
+
+/// Sets the label of each qualifier among the `tokens` of the normalised `text`. Their units must be set.
+fn assign_labels(text: &str, tokens: &mut [Token]) {
+    let is_qualifier = |token: &Token| token.is_number() || parse_sign_word(&token.text).is_some();
+    let (mut keys, mut word_index, mut number_index) = (Vec::new(), None::<usize>, None::<usize>);
+    for index in 0..tokens.len() {
+        let token = &tokens[index];
+        if !is_qualifier(token) {
+            let is_unit = number_index.is_some_and(|number| number + 1 == index && !tokens[number].unit.is_empty());
+            if !token.is_stop_word && !is_unit {
+                (word_index, number_index) = (Some(index), None);
+            }
+            continue;
+        }
+        // The numbers of "5 mg or 10 mg" qualify one word. The second of "U-100 500 units" or "50 mg 100 tablets" does not.
+        if token.is_number() && number_index.replace(index).is_some() && !token.continues_numbers {
+            let previous = &tokens[index - 1];
+            let has_only_spaces = text[previous.span.end..token.span.start].trim().is_empty();
+            word_index.take_if(|_| has_only_spaces && !previous.is_stop_word);
+        }
+        let key = word_index.map(|word| (token.is_number(), spell_name(&tokens[..=word])));
+        let next =
+            tokens.get(index + 1).filter(|next| token.unit.is_empty() && !next.is_stop_word && !next.is_number());
+        keys.extend(key.clone());
+        tokens[index].label = Label { key, next_word: next.map(|next| next.text.clone()), text_keys: None };
+    }
+    if !keys.is_empty() {
+        keys.sort_unstable();
+        let keys = Arc::<[LabelKey]>::from(keys);
+        tokens
+            .iter_mut()
+            .filter(|token| is_qualifier(token))
+            .for_each(|token| token.label.text_keys = Some(keys.clone()));
+    }
+}
+
+/// Returns the last of `tokens`. Where each character is a token, one says too little, so it returns the last two.
+fn spell_name(tokens: &[Token]) -> String {
+    let is_character = |token: &&Token| token.text.starts_with(is_single_character_word);
+    let token_count = tokens.iter().rev().take(2).take_while(is_character).count().max(1);
+    tokens[tokens.len() - token_count..].iter().map(|token| &*token.text).collect()
 }
 
 /// Returns all but the stop words, or the stop words if there are no others.

@@ -18,7 +18,7 @@ use tpir_transport::ClientId;
 
 use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
 use crate::operators::NoReplica;
-use crate::routes::Relay;
+use crate::state::Relay;
 
 /// The limit on one operator's transmissions of a query.
 const MAX_TRANSMISSION_COUNT: usize = 4;

@@ -15,6 +15,8 @@ mod operators;
 mod page;
 mod query_limits;
 mod routes;
+mod sampler;
+mod state;
 mod view;
 
 use std::sync::Arc;
@@ -24,14 +26,15 @@ use tokio::time::Instant;
 use tpir_server_runtime::{Node, PeerIdentity};
 
 use crate::admission::Admission;
-use crate::audit::Sampler;
 pub use crate::config::{Config, RelaySettings};
 use crate::metrics::Metrics;
 use crate::operators::Operators;
 pub use crate::page::PAGE_HEADERS;
 use crate::page::load_page;
 use crate::query_limits::QueryMemory;
-use crate::routes::{Relay, create_router};
+use crate::routes::create_router;
+use crate::sampler::Sampler;
+use crate::state::Relay;
 use crate::view::ViewPublisher;
 
 /// Runs a relay until it is told to shut down.

@@ -18,29 +18,16 @@ use tpir_server_runtime::{GateFraction, Rejection, decode_request, read_request}
 use tpir_table::{Hash, MatrixId, VerifiedManifest};
 use tpir_transport::ClientId;
 
-use crate::admission::Admission;
-use crate::audit::{Sampler, sample_query};
+use crate::audit::sample_query;
 use crate::forwarding::{CombinedAnswer, ForwardingFailure, forward_query};
-use crate::metrics::Metrics;
-use crate::operators::Operators;
-use crate::query_limits::{QueryMemory, matches_geometry};
-use crate::view::Views;
+use crate::query_limits::matches_geometry;
+use crate::state::Relay;
 
 /// A shared cache may reuse a view for a second. A browser must not, since its floor may have passed that view.
 const VIEW_CACHE_CONTROL: &str = "max-age=0, s-maxage=1";
 const PART_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 /// Credit returns as fast as the operators answer, so the wait is short.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-
-pub(crate) struct Relay {
-    pub operators: Arc<Operators>,
-    pub views: Arc<Views>,
-    pub metrics: Metrics,
-    pub sampler: Sampler,
-    pub admission: Arc<Admission>,
-    pub query_memory: QueryMemory,
-    pub accepts_injected_faults: bool,
-}
 
 /// A body with its `Cache-Control` header.
 type CacheableReply = ([(HeaderName, &'static str); 1], Bytes);

@@ -4,7 +4,6 @@
 //! the same way. If its rows do not verify, the relay asks every operator for the answers to its masks. Operators can
 //! recognise those requests, but the sampled answers have been given by then. The result is only advice to readers.
 
-mod sampling;
 mod verdict;
 
 use std::sync::Arc;
@@ -20,11 +19,10 @@ use tpir_protocol::relay::RelayedQuery;
 use tpir_protocol::sealing::{QueryContext, SealedQuery};
 use tpir_table::{VerifiedManifest, verify_row};
 
-pub(crate) use self::sampling::Sampler;
-use self::sampling::draw_sample_interval;
 use self::verdict::{AuditedMask, find_suspects};
 use crate::forwarding::forward_query;
-use crate::routes::Relay;
+use crate::sampler::draw_sample_interval;
+use crate::state::Relay;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -10,7 +10,8 @@ use tpir_protocol::relay::View;
 use tpir_table::{Hash, MatrixId};
 
 use super::exchange::RelayExchange;
-use super::offers::{Offer, SnapshotError};
+use super::offer::Offer;
+use super::offers::SnapshotError;
 use super::relays::{Download, FailureCause};
 use crate::sans_io::LookupOptions;
 use crate::sans_io::metadata_cache::Snapshot;

@@ -8,6 +8,7 @@ mod downloads;
 mod exchange;
 mod fetch;
 mod keys;
+mod offer;
 mod offers;
 mod relays;
 mod retries;

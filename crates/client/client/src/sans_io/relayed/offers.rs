@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use tpir_pir::OperatorSet;
 use tpir_protocol::decode;
 use tpir_protocol::lookup::{DirectoryContent, MetadataUpdate};
 use tpir_protocol::relay::{MetadataParts, View};
-use tpir_table::{Hash, MatrixId, MatrixMetadata, PackedDirectory, VerifiedManifest};
+use tpir_table::{Hash, MatrixId, MatrixMetadata, PackedDirectory};
 
+use super::offer::Offer;
 use super::relays::Relays;
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::session::SessionState;
@@ -16,25 +16,10 @@ use crate::sans_io::sorting::sort_short_slice;
 
 const RECENT_OFFER_CAPACITY: usize = 64;
 
-/// A candidate of a view whose manifest has verified.
-#[derive(Clone)]
-pub(super) struct Offer {
-    pub manifest: VerifiedManifest,
-    view: Arc<View>,
-    candidate_index: usize,
-}
-
 pub(super) enum SnapshotError {
     MissingParts(Vec<Hash>),
     /// The parts do not match the manifest.
     Invalid,
-}
-
-impl Offer {
-    /// Returns the operators that claimed to serve the version.
-    pub fn list_operators(&self) -> OperatorSet {
-        self.view.candidates[self.candidate_index].operators
-    }
 }
 
 impl Relays {

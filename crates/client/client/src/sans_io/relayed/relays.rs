@@ -12,7 +12,7 @@ use tpir_protocol::relay::{View, ViewReply, hash_part};
 use tpir_table::{Hash, MatrixId};
 
 use super::keys::KeyCache;
-use super::offers::Offer;
+use super::offer::Offer;
 
 /// A relay that has failed is avoided for this long. Each failure before its next verified row doubles it.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(1);

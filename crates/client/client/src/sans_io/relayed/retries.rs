@@ -14,7 +14,7 @@ use tpir_protocol::relay::{MAX_CANDIDATE_COUNT, View};
 use tpir_sealing::VerifiedKey;
 
 use super::attempt::AttemptFailure;
-use super::offers::Offer;
+use super::offer::Offer;
 use crate::sans_io::session::SessionState;
 
 const MAX_QUORUM_FAILURE_COUNT: usize = 2;

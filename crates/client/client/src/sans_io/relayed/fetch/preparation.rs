@@ -13,7 +13,7 @@ use crate::sans_io::lookup::{Lookup, RowRequirements};
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::relayed::attempt::{AttemptPlan, RelayedAttempt};
 use crate::sans_io::relayed::downloads::{Obstacle, compute_min_view_time};
-use crate::sans_io::relayed::offers::Offer;
+use crate::sans_io::relayed::offer::Offer;
 use crate::sans_io::relayed::relays::{Download, FailureCause};
 use crate::sans_io::session::SessionState;
 

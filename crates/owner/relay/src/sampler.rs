@@ -32,12 +32,12 @@ impl Sampler {
         Self { state, open_samples: Arc::new(Semaphore::new(MAX_OPEN_SAMPLE_COUNT)) }
     }
 
-    pub(super) fn raise_alert(&self, now: Instant) {
+    pub fn raise_alert(&self, now: Instant) {
         self.state.lock().alert_until = now + ALERT_DURATION;
     }
 
     /// Records a reader's quorum query. Returns a permit, to be held during the sample, if it should be imitated.
-    pub(super) fn draw_sample(&self, now: Instant) -> Option<OwnedSemaphorePermit> {
+    pub fn draw_sample(&self, now: Instant) -> Option<OwnedSemaphorePermit> {
         let mut state = self.state.lock();
         if now < state.paused_until || now >= state.alert_until && !rand::random_bool(BASE_SAMPLE_FRACTION) {
             return None;
@@ -47,7 +47,7 @@ impl Sampler {
     }
 }
 
-pub(super) fn draw_sample_interval() -> Duration {
+pub(crate) fn draw_sample_interval() -> Duration {
     MEAN_SAMPLE_INTERVAL.mul_f64(-(1.0 - rand::random::<f64>()).ln())
 }
 
