@@ -25,8 +25,9 @@ None of these was decided by a benchmark unless it gives a figure.
 
 ## Costs
 
-The browser module grew from 243 to 309 KB gzipped, with ML-KEM, HPKE, X.509 and the relayed state machine. The test's limit on an
-application's bundle went from 280 to 330 KB.
+The browser module grew from 243 to 309 KB gzipped, with ML-KEM, HPKE, X.509 and the relayed state machine. Declared formats, the
+new search rules and the review's fixes brought it to 317 KB. The test's limit on an application's bundle went from 280 to 340 KB. Building
+the sealing crates with `opt-level = "z"` made the module 2.5 KB larger.
 
 ## The baseline, and its collapse under overload
 

@@ -109,7 +109,7 @@ describe("the installed package", () => {
     assert.equal(await readPageOutput(context, server.resolvedUrls?.local[0]), KIDNEY_GUIDE.value);
   });
 
-  test("runs in Vite's production build, of at most 330 KB compressed", async (context) => {
+  test("runs in Vite's production build, of at most 340 KB compressed", async (context) => {
     // The command has its own process, because the development server has set NODE_ENV in this one.
     const { NODE_ENV, ...env } = process.env;
     await runProgram(resolve("node_modules/.bin/vite"), ["build"], { cwd: applicationDirectory, env });
@@ -117,7 +117,7 @@ describe("the installed package", () => {
     const assets = await Promise.all(
       (await readdir(assetDirectory)).map((name) => readFile(join(assetDirectory, name))),
     );
-    assert.ok(gzipSync(Buffer.concat(assets), { level: 9 }).length <= 330_000);
+    assert.ok(gzipSync(Buffer.concat(assets), { level: 9 }).length <= 340_000);
     const server = await vite.preview(viteOptions);
     context.after(() => server.close());
     assert.equal(await readPageOutput(context, server.resolvedUrls?.local[0]), KIDNEY_GUIDE.value);
