@@ -25,6 +25,7 @@ mod publisher_processes;
 mod recovery;
 mod relay_access;
 mod relay_faults;
+mod relay_links;
 mod relay_proxy;
 mod relayout;
 mod retirement;

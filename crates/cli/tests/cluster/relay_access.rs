@@ -25,7 +25,7 @@ use crate::keys::load_deployment;
 use crate::load::run_under_load;
 
 /// Without `node_name`, the client is anonymous.
-fn create_tls(fixture: &Fixture, trusted_ca: &str, node_name: Option<&str>) -> TlsClientConfig {
+pub fn create_tls(fixture: &Fixture, trusted_ca: &str, node_name: Option<&str>) -> TlsClientConfig {
     let load_identity = |name| {
         let [certificate_file, key_file] =
             ["node.crt", "node.key"].map(|file| fixture.get_path(&format!("{name}/{file}")));

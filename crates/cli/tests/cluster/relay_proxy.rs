@@ -46,7 +46,7 @@ impl RelayClient {
     }
 }
 
-fn restart_relay(fixture: &Fixture, edit_config: impl FnOnce(&mut tpir_relay::Config)) {
+pub fn restart_relay(fixture: &Fixture, edit_config: impl FnOnce(&mut tpir_relay::Config)) {
     let mut config = toml::from_str(&fixture.read_file("relay-0/config.toml")).unwrap();
     edit_config(&mut config);
     fixture.write_file("relay-0/config.toml", toml::to_string(&config).unwrap());

@@ -1,0 +1,318 @@
+//! Two operators that misbehave on their links cannot make a relay refuse lookups. Three overloaded ones make it shed.
+//!
+//! A relay on a busy host also sheds for its own load, so these tests repeat a request that it has shed.
+
+mod link_proxy;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use rustix::process::Signal;
+use tokio::runtime::Runtime;
+use tpir_client::{Client, ClientConfig, RefusalReason};
+use tpir_fixtures::wait_until;
+use tpir_pir::{OperatorId, OperatorSet};
+use tpir_protocol::lookup::ServedRange;
+use tpir_protocol::relay::{
+    KeyList, MAX_VIEW_REPLY_BYTES, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply, View, ViewReply,
+    get_complete_view_path, hash_part,
+};
+use tpir_protocol::sealing::{KeyId, QueryContext, SealedQuery};
+use tpir_protocol::{decode, encode};
+use tpir_table::{MatrixId, SignedManifest, VerifiedManifest};
+use tpir_transport::browser::RelayTls;
+use tpir_transport::{HttpClient, NetError};
+
+use self::link_proxy::{Faults, LinkProxy, QueryHandling};
+use crate::fixture::{Fixture, sum_metric};
+use crate::relay_proxy::restart_relay;
+
+const KEY: &str = "asthma";
+const VALUE: &[u8] = b"inhaler";
+
+/// A cluster with one relay, whose table has the record [`KEY`].
+struct ProxiedCluster {
+    runtime: Runtime,
+    fixture: Fixture,
+    /// Has `direct_fallback = false`.
+    config: ClientConfig,
+    proxies: BTreeMap<u8, Arc<LinkProxy>>,
+}
+
+/// Encodes queries that a relay forwards. Their ciphertext is a serial number, by which a proxy can recognise them.
+struct QueryEncoder {
+    manifest: VerifiedManifest,
+    key_ids: [KeyId; 7],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum QueryResult {
+    /// The relay has answered the query, or has reported members as failed.
+    Admitted,
+    Overloaded,
+    Status429,
+    ConnectionFailed,
+}
+
+impl ProxiedCluster {
+    /// The links to the operators `proxied_ids` pass through proxies, which are honest at first.
+    fn start(proxied_ids: &[u8]) -> Self {
+        let (runtime, fixture) = (Runtime::new().unwrap(), Fixture::with_synthetic_cluster("--relays 1"));
+        let version = fixture.put_value(KEY, VALUE);
+        let names = Vec::from_iter(proxied_ids.iter().map(|id| format!("scan-{id}-r0-s0")));
+        fixture.stop_processes(Signal::KILL, |process| names.contains(&process.name));
+        let proxies = proxied_ids.iter().map(|&id| (id, runtime.block_on(LinkProxy::start(&fixture, id)))).collect();
+        fixture.start_cluster("");
+        let config = ClientConfig { direct_fallback: Some(false), ..fixture.load_client_config() };
+        let cluster = Self { runtime, fixture, config, proxies };
+        cluster.wait_for_manifest(version, OperatorSet::ALL);
+        cluster
+    }
+
+    fn set_faults(&self, ids: &[u8], faults: Faults) {
+        ids.iter().for_each(|id| *self.proxies[id].faults.lock() = faults.clone());
+    }
+
+    fn has_received(&self, id: u8, serial: u64) -> bool {
+        self.proxies[&id].ciphertexts.lock().contains(&serial.to_be_bytes()[..])
+    }
+
+    fn create_http_client(&self) -> HttpClient {
+        RelayTls::new(None).unwrap().create_client(&self.config.relay_urls[0], Default::default()).unwrap()
+    }
+
+    fn wait_for_view(&self, description: &str, mut condition: impl FnMut(&View) -> bool) -> ViewReply {
+        let (path, mut reply) = (get_complete_view_path(MatrixId::Records), None::<ViewReply>);
+        wait_until(description, || {
+            let bytes = self.runtime.block_on(self.create_http_client().get(path, MAX_VIEW_REPLY_BYTES));
+            reply = bytes.ok().map(|bytes| decode(&bytes).unwrap());
+            reply.as_ref().is_some_and(|reply| condition(&reply.view))
+        });
+        reply.unwrap()
+    }
+
+    /// Waits until the relay recommends a version from `min_version` on, which exactly `operators` serve.
+    fn wait_for_manifest(&self, min_version: u64, operators: OperatorSet) -> SignedManifest {
+        let reply = self.wait_for_view(&format!("the relay recommends version {min_version}"), |view| {
+            let first = view.candidates.first();
+            first.is_some_and(|first| {
+                first.manifest.get_claimed_version() >= min_version && first.operators == operators
+            })
+        });
+        reply.view.candidates[0].manifest.clone()
+    }
+
+    /// Asserts that a new reader gets the record. Only `Overloaded` is retried.
+    fn assert_lookup_succeeds(&self) {
+        wait_until("the relay admits a lookup", || {
+            let _guard = self.runtime.enter();
+            match self.runtime.block_on(Client::new(&self.config).unwrap().get(KEY)) {
+                Ok(outcome) => assert_eq!(outcome.record().unwrap().value, VALUE),
+                Err(refusal) if refusal.reason == RefusalReason::Overloaded => return false,
+                Err(refusal) => panic!("the lookup is refused: {refusal}"),
+            }
+            true
+        });
+    }
+
+    fn create_query_encoder(&self) -> QueryEncoder {
+        let ViewReply { view, parts } = self.wait_for_view("the relay has every key", |view| {
+            !view.candidates.is_empty() && view.announcements.iter().all(Option::is_some)
+        });
+        let keys: KeyList = decode(parts.iter().find(|part| hash_part(part) == view.keys_part).unwrap()).unwrap();
+        let manifest = self.config.create_verifier().verify(&view.candidates[0].manifest).unwrap();
+        QueryEncoder { manifest, key_ids: keys.map(|key| key.unwrap().compute_id()) }
+    }
+
+    /// Uses a new connection. The relay's load controller then decides at the connection, and never replies `overloaded`.
+    fn send_query(&self, body: Vec<u8>) -> impl Future<Output = QueryResult> + use<> {
+        let client = self.create_http_client();
+        async move {
+            match client.post(RELAYED_QUERY_PATH, body.into(), MAX_VIEW_REPLY_BYTES).await {
+                Ok(reply) => match decode::<RelayedReply>(&reply).unwrap().outcome {
+                    RelayedOutcome::Overloaded { .. } => QueryResult::Overloaded,
+                    RelayedOutcome::Answer { .. } | RelayedOutcome::Failed { .. } => QueryResult::Admitted,
+                },
+                Err(NetError::RateLimited { .. }) => QueryResult::Status429,
+                Err(NetError::Status { status, .. }) => {
+                    assert_eq!(status, 429);
+                    QueryResult::Status429
+                }
+                Err(_) => QueryResult::ConnectionFailed,
+            }
+        }
+    }
+}
+
+impl QueryEncoder {
+    /// A query with one member is part of a full query.
+    fn encode_query(&self, member_ids: &[u8], serial: u64) -> Vec<u8> {
+        let (Self { manifest, key_ids }, matrix, is_full) = (self, MatrixId::Records, member_ids.len() == 1);
+        let (geometry, ciphertext) = (manifest.matrices[matrix].geometry, &serial.to_be_bytes());
+        let members =
+            create_set(member_ids).iter().map(|id| (id, SealedQuery { key_id: key_ids[id.index()], ciphertext }));
+        encode(&RelayedQuery {
+            context: QueryContext {
+                version: manifest.version,
+                manifest_hash: manifest.hash(),
+                matrix,
+                is_full,
+                share_count: 1,
+            },
+            answer_bytes: if is_full { geometry.full_answer_bytes() } else { geometry.answer_bytes() } as u32,
+            needs_view: false,
+            members: members.collect(),
+        })
+    }
+}
+
+fn create_set(ids: &[u8]) -> OperatorSet {
+    ids.iter().map(|&id| OperatorId::new(id).unwrap()).collect()
+}
+
+fn claim_range(oldest: &SignedManifest, newest: &SignedManifest) -> Faults {
+    let (oldest_version, newest) = (oldest.get_claimed_version(), Some(newest.clone()));
+    Faults { range: Some(ServedRange { oldest_version, newest, is_feed_stalled: false }), ..Faults::default() }
+}
+
+#[test]
+fn a_reader_gets_its_record_while_two_operators_lag_and_two_claim_only_the_newest_version_and_answer_nothing() {
+    let cluster = ProxiedCluster::start(&[6, 7]);
+    for name in ["mirror-1", "mirror-2"] {
+        cluster.fixture.find_process(name).send_signal(Signal::STOP).unwrap();
+    }
+    let version = cluster.fixture.put_value("other", b"value");
+    let [honest_operators, newest_operators] = [[1, 2, 3, 4, 5], [3, 4, 5, 6, 7]].map(|ids| create_set(&ids));
+    let reply = cluster.wait_for_view("five operators serve the edit", |view| {
+        view.candidates.iter().any(|candidate| candidate.manifest.get_claimed_version() >= version)
+    });
+    let manifests = reply.view.candidates.iter().map(|candidate| &candidate.manifest);
+    let newest = manifests.max_by_key(|manifest| manifest.get_claimed_version()).unwrap();
+    cluster.set_faults(&[6, 7], Faults { query_handling: QueryHandling::Drop, ..claim_range(newest, newest) });
+    cluster.wait_for_view("the relay recommends the liars' version before the honest operators' version", |view| {
+        let operators = Vec::from_iter(view.candidates.iter().map(|candidate| candidate.operators));
+        operators.first() == Some(&newest_operators) && operators.contains(&honest_operators)
+    });
+    wait_until("a reader has asked the liars", || {
+        cluster.assert_lookup_succeeds();
+        cluster.proxies.values().all(|proxy| !proxy.ciphertexts.lock().is_empty())
+    });
+}
+
+fn assert_relay_avoids_operators(faults: Faults) {
+    let cluster = ProxiedCluster::start(&[2, 6]);
+    cluster.set_faults(&[2, 6], faults);
+    let relay = cluster.fixture.find_process("relay-0");
+    // A relay does not recommend a silent operator either.
+    let has_no_silent_operator = || sum_metric(&relay, "tpir_relay_usable_operators", "") == 7.0;
+    let mut avoiding_view_count = 0;
+    wait_until("ten views have recommended only the honest operators", || {
+        cluster.assert_lookup_succeeds();
+        let had_no_silent_operator = has_no_silent_operator();
+        let view = cluster.wait_for_view("the relay serves a view", |_| true).view;
+        let is_avoiding = view.preferred_operators == create_set(&[1, 3, 4, 5, 7]);
+        avoiding_view_count += u32::from(had_no_silent_operator && is_avoiding && has_no_silent_operator());
+        avoiding_view_count == 10
+    });
+}
+
+#[test]
+fn a_relay_avoids_two_operators_that_refuse_every_query() {
+    assert_relay_avoids_operators(Faults { query_handling: QueryHandling::Refuse, ..Faults::default() });
+}
+
+#[test]
+fn a_relay_avoids_two_operators_that_grant_no_credit() {
+    assert_relay_avoids_operators(Faults { credit: Some(0), ..Faults::default() });
+}
+
+#[test]
+fn two_operators_that_leave_full_queries_unanswered_do_not_fill_the_relays_memory() {
+    const MEMORY_BYTES: usize = 1 << 20;
+    let cluster = ProxiedCluster::start(&[6, 7]);
+    restart_relay(&cluster.fixture, |config| config.relay.max_query_memory_mib = NonZeroU32::MIN);
+    let encoder = cluster.create_query_encoder();
+    let faults = Faults { query_handling: QueryHandling::Drop, credit: Some(u32::MAX), ..Faults::default() };
+    cluster.set_faults(&[6, 7], faults);
+
+    // The relay reserves twice the answer for each request, so these would need four times its memory.
+    let request_count = 2 * MEMORY_BYTES / encoder.manifest.matrices[MatrixId::Records].geometry.full_answer_bytes();
+    let (mut serial, mut admitted_count) = (0, 0);
+    wait_until("the relay has admitted every request", || {
+        let requests = [6, 7].repeat(8).into_iter().map(|id| {
+            serial += 1;
+            (id, serial, cluster.runtime.spawn(cluster.send_query(encoder.encode_query(&[id], serial))))
+        });
+        for (id, serial, task) in Vec::from_iter(requests) {
+            wait_until("the request is forwarded or ends", || cluster.has_received(id, serial) || task.is_finished());
+            let result = task.is_finished().then(|| cluster.runtime.block_on(task).unwrap());
+            assert_ne!(result, Some(QueryResult::Overloaded), "request {serial} of {request_count}");
+            admitted_count += usize::from(result.is_none_or(|result| result == QueryResult::Admitted));
+        }
+        admitted_count >= request_count && cluster.proxies.values().all(|proxy| !proxy.ciphertexts.lock().is_empty())
+    });
+    cluster.assert_lookup_succeeds();
+}
+
+#[test]
+fn forged_manifests_do_not_displace_the_only_version_that_all_honest_operators_serve() {
+    let cluster = ProxiedCluster::start(&[1, 2, 3, 4, 5, 6, 7]);
+    let manifests: [_; 5] = std::array::from_fn(|index| {
+        cluster.wait_for_manifest(cluster.fixture.put_value("other", &[index as u8]), OperatorSet::ALL)
+    });
+    let mut forged_bytes = manifests[4].as_bytes().to_vec();
+    *forged_bytes.last_mut().unwrap() ^= 1;
+    // If the relay offered `manifests[3]` in place of the forged manifest, it would have one candidate too many.
+    cluster.set_faults(&[6, 7], claim_range(&manifests[1], &forged_bytes.into()));
+    for (ids, newest_index) in [(&[1][..], 0), (&[2], 2), (&[3, 4, 5], 4)] {
+        cluster.set_faults(ids, claim_range(&manifests[0], &manifests[newest_index]));
+    }
+    let expected_candidates = [(0, &[1, 2, 3, 4, 5][..]), (2, &[2, 3, 4, 5, 6, 7]), (4, &[3, 4, 5, 6, 7])];
+    cluster.wait_for_view("the candidates are the honest operators' three newest versions", |view| {
+        expected_candidates.iter().all(|&(index, ids)| {
+            let mut candidates = view.candidates.iter();
+            candidates.any(|candidate| candidate.manifest == manifests[index] && candidate.operators == create_set(ids))
+        })
+    });
+}
+
+#[test]
+fn a_backlog_at_three_operators_makes_the_relay_refuse_new_readers_and_one_at_two_does_not() {
+    /// With the pause of `wait_until`, this many queries take several periods of the load controller.
+    const CONSECUTIVE_QUERY_COUNT: usize = 50;
+    const QUORUM: [u8; 5] = [1, 2, 3, 4, 5];
+    let cluster = ProxiedCluster::start(&[5, 6, 7]);
+    let (encoder, mut results) = (cluster.create_query_encoder(), Vec::new());
+    let mut wait_for_consecutive_results = |expected_result| {
+        let mut count = 0;
+        wait_until(&format!("{CONSECUTIVE_QUERY_COUNT} consecutive results are {expected_result:?}"), || {
+            let result =
+                cluster.runtime.block_on(cluster.send_query(encoder.encode_query(&QUORUM, results.len() as u64)));
+            results.push(result);
+            // A relay whose own threads are late resets a connection instead of refusing its request.
+            let is_reset = (result, expected_result) == (QueryResult::ConnectionFailed, QueryResult::Status429);
+            count = if result == expected_result {
+                count + 1
+            } else if is_reset {
+                count
+            } else {
+                0
+            };
+            count == CONSECUTIVE_QUERY_COUNT
+        });
+    };
+    let backlog = Faults { backlog_percent: Some(u8::MAX), ..Faults::default() };
+    cluster.set_faults(&[5, 6], backlog.clone());
+    wait_for_consecutive_results(QueryResult::Admitted);
+    cluster.assert_lookup_succeeds();
+    cluster.set_faults(&[7], backlog);
+    wait_for_consecutive_results(QueryResult::Status429);
+    cluster.set_faults(&[7], Faults::default());
+    wait_for_consecutive_results(QueryResult::Admitted);
+
+    let was_forwarded = |expected_result| {
+        (0..).zip(&results).any(|(serial, &result)| result == expected_result && cluster.has_received(5, serial))
+    };
+    assert!(was_forwarded(QueryResult::Admitted) && !was_forwarded(QueryResult::Status429));
+}
