@@ -488,6 +488,23 @@ fn a_revert_stands_after_another_editors_revert_of_the_same_import_is_reverted()
 }
 
 #[test]
+fn a_revert_lists_a_record_that_carried_over_its_edit_after_an_undo() {
+    let fixture = start_fixture();
+    for (import_id, value) in [("addition", "5mg"), ("typo", "500mg")] {
+        fixture.write_file("feed.csv", format!("key,value\nnew,{value}\n"));
+        run_editor(&fixture, &format!("import feed.csv --import-id {import_id}"));
+    }
+    for import_id in ["typo", "addition", "revert:typo"] {
+        run_editor(&fixture, &format!("revert {import_id}"));
+    }
+    run_pharmacy(&fixture, "put new --value 500mg --title Dosage");
+    for run_number in 1..=2 {
+        let report = run_editor(&fixture, "revert typo");
+        assert_eq!(list_keys(&report["later_edits"]), ["new"], "run {run_number}: {report}");
+    }
+}
+
+#[test]
 fn a_restore_brings_back_no_reverted_addition_that_a_put_has_carried_over() {
     let fixture = start_fixture();
     let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();

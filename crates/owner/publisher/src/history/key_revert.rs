@@ -33,8 +33,10 @@ pub(super) struct KeyRevert<'a> {
     has_other_result: bool,
     /// Whether a record that stands may have a part of what the target wrote.
     is_incomplete: bool,
-    /// Of the record before the target's oldest edit that no revert has rolled back.
+    /// Of the record before the target's oldest edit that stands, or from which the current record descends.
     previous_hash: Option<Option<HexHash>>,
+    /// The record that a revert brought back. The current record descends from no edit between its writer and that revert.
+    returned_hash: Option<Option<HexHash>>,
     oldest_version: u64,
     current_declaration: Declaration,
     declaration: DeclarationRollback,
@@ -71,9 +73,12 @@ impl<'a> KeyRevert<'a> {
                 !tracker.list_reverts(origin).any(|(id, editor)| editor == self.editor && target.is_same_revert(id));
             self.max_rank = self.max_rank.max(entry.previous.as_ref().map_or(0, |record| record.hints.rank));
         }
-        let is_in_effect = is_selected && !tracker.has_open_revert() && !is_marker(origin, hashes);
+        let (is_reverted, is_ancestor) = (tracker.list_reverts(origin).next().is_some(), self.returned_hash.is_none());
+        let is_in_effect = is_selected && (!is_reverted || is_ancestor) && !is_marker(origin, hashes);
+        let returned_hash = self.returned_hash.or(origin.is_revert().then_some(hashes[1]));
+        self.returned_hash = returned_hash.filter(|&hash| hash != hashes[0]);
         self.oldest_version = origin.version;
-        let is_undone = is_selected || tracker.list_reverts(origin).next().is_some();
+        let is_undone = is_selected || is_reverted;
         let (status, step) = self.rollback.add_edit(origin, hashes, is_selected);
         let effect = EditEffect { step, changes_content: hashes[0] != hashes[1], is_undone };
         self.add_declaration(origin, get_declaration(entry.previous.as_ref()), effect, is_selected);

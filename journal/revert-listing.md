@@ -1,0 +1,31 @@
+# Which records a revert lists
+
+With 60 seeds instead of 8, the model test expected a revert to list a record, and it did not. There were two causes. Both predate declarations.
+
+## Seed 9: the product was wrong
+
+The revert took an edit as rolled back if any newer revert had brought back a record from before it. That is false once another
+revert is undone:
+
+1. Import `addition` adds a record with 5 mg, and import `typo` makes it 500 mg.
+2. Both are reverted, and the revert of `typo` is undone. The record has 500 mg again.
+3. A put changes the title, and carries over 500 mg.
+4. `revert typo` printed "1 already as before", listed nothing, and left 500 mg. Release 0.3.1 does the same.
+
+In the seed's own history the record was right, which hid the harm. An edit now counts if it stands, or if the current record descends from it.
+Only the newest revert on the record's line of descent skips edits, so one hash tracks that line. Asking only whether the edit stands was not
+enough: the first run of a revert ends that, and a second run must list the record too.
+
+## Seeds 23 and 25: the model was wrong
+
+A target had several edits of a key, another revert had already selected the oldest, and a restore then wrote the record from before all of them.
+The API defines `unchanged` as records that already have their content from before the target, and the product counted it so. The model
+compared with the record before the oldest edit *that stood*, which the target itself had written.
+
+The model now follows each edit's parent, and compares with the record before the oldest edit that stands or is an ancestor of the record. It still
+exempts exactly one record. It also demands more than before: a reverted edit whose fields a standing edit carried over must be listed.
+
+## The rule that a restore brings back no reverted value
+
+The model's `carries_reverted_value` is the runbook's "A put that carried over the value of a reverted import does not bring that value back"
+(F863, in 0.3.1). It replaces one exact expectation with another, and so accepts nothing more.
