@@ -37,7 +37,21 @@ hashes still match. The price is a second rollback, in `history/declaration.rs`.
   of the model test showed it. That failure itself was the model's: it lacked the rule that a put brings back no reverted value.
 
 With 60 seeds instead of 8, the model test failed three times. Once the model was too strict about formats, and was corrected. Seeds 9 and 23
-expect a revert to list a record that it does not list, although the record is right. They involve no check of a format, and are not yet explained.
+expect a revert to list a record that it does not list, although the record is right. `revert-listing.md` explains them.
+
+## A former value that returns without a format
+
+Independent tests found two ways to put `> 39` back under the Markdown of a later value, which drops its sign: an import of an export
+with undeclared rows, and `put --as-before` of 0.3.1. Both state no format, so the value inherited one.
+
+| Option | Result |
+|---|---|
+| Exports write `none` | Not built. It repairs neither older exports nor the old editor, and importing such an export would undo a later `declare`. |
+| The publisher reads the history for every put that omits a field | Not built. Each batch of an import would decompress the history of its keys, also in a table without declarations. |
+| The editor asks for the rows that would inherit a declared field, and the publisher looks up a lone put that states all else | Chosen. |
+
+An import or a restore by an editor of 0.3.1 still inherits the current format, since its requests are those of any feed. Its `--as-before` cannot undo
+an edit that changed only the format, since that request equals a put of the current record.
 
 ## Measurements
 

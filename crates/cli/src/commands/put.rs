@@ -80,6 +80,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let format = arguments.file.as_deref().and_then(find_extension_format).map(|format| Declared(Some(format)));
     let declaration = arguments.declaration.to_changes().with_defaults(DeclarationChanges { format, language: None });
     hints.apply_to(&SearchHints::default()).validate_with(declaration.apply_to(Declaration::default()))?;
+    if let (Some(Declared(Some(format))), Err(error)) = (declaration.format, str::from_utf8(&value)) {
+        eprintln!(
+            "warning: the value is not UTF-8 from byte {}, so readers get a file to save instead of {format}. Save the \
+             file as UTF-8, and put it again",
+            error.valid_up_to()
+        );
+    }
     warn_of_reading_order(&arguments.key, &value, declaration.apply_to(Declaration::default()));
     let operation = match arguments.title {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),

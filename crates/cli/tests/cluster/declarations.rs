@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use tpir_editor::{ApiClient, DeclarationPlan};
 use tpir_protocol::declaration::DeclarationChanges;
+use tpir_protocol::edit::{EditRequest, HintChanges, Operation};
 
 use crate::fixture::Fixture;
 
@@ -163,4 +164,87 @@ fn an_import_warns_of_markup_only_in_values_that_stay_undeclared() {
     assert_eq!(count_warnings("--value-format text"), [0, 0]);
     fixture.run_command(&format!("declare --value-format markdown {EDITOR}"));
     assert_eq!(count_warnings(""), [0, 1]);
+}
+
+#[test]
+fn a_restore_names_as_overridden_only_the_imports_that_it_undoes() {
+    let fixture = start_fixture();
+    let version = fixture.run_json_command(&format!("export before.csv --prefix en/ {EDITOR}"))["version"].clone();
+    for (import_id, key) in [("typo", "en/dose"), ("reverted", "en/cold"), ("spanish", "es/dosis")] {
+        fixture.write_file("feed.csv", format!("key,value\n{key},80\n"));
+        fixture.run_command(&format!("import feed.csv --import-id {import_id} {EDITOR}"));
+    }
+    for command in [
+        "revert reverted",
+        "declare --value-format text --import-id formats",
+        "declare --language en --import-id languages",
+    ] {
+        fixture.run_command(&format!("{command} {EDITOR}"));
+    }
+    let output = fixture.run_command(&format!("import before.csv --prefix en/ --keep-edits-after {version} {EDITOR}"));
+    let output = String::from_utf8(output).unwrap();
+    let lines = output.lines().filter_map(|line| Some(line.split_once(": versions")?.0));
+    let expected = [
+        "later import languages",
+        "later import formats",
+        "later import revert:reverted",
+        "later import spanish",
+        "later import reverted",
+        "overrides import typo",
+    ];
+    assert_eq!(Vec::from_iter(lines), expected);
+}
+
+#[test]
+fn an_imported_former_value_inherits_no_format_of_a_later_value() {
+    let fixture = start_fixture();
+    fixture.write_file("feed.csv", "key,value\nen/dose,**80**\n");
+    fixture.write_file("new.csv", "key,value\nen/dose,**6**\n");
+    for name in ["backup.jsonl", "backup.csv"] {
+        fixture.run_command(&format!("export {name} {EDITOR}"));
+    }
+    fixture.run_command(&format!("declare --language en {EDITOR}"));
+    for (restore, format) in [
+        ("backup.jsonl --overwrite-corrections", json!(null)),
+        ("backup.csv", json!(null)),
+        ("backup.csv --value-format text", json!("text")),
+        ("backup.jsonl", json!("text")),
+    ] {
+        fixture.run_command(&format!("import feed.csv --value-format markdown {EDITOR}"));
+        assert_result(&fixture, "import new.csv", "en/dose", json!(["**6**", "markdown", "en"]));
+        assert_result(&fixture, &format!("import {restore}"), "en/dose", json!(["> 8 tablets", format, "en"]));
+    }
+}
+
+#[test]
+fn an_undo_by_an_editor_without_declarations_brings_back_the_format_of_the_value() {
+    let fixture = start_fixture();
+    let config = tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap();
+    let (client, runtime) = (ApiClient::new(&config).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    for (command, language) in [
+        ("put en/dose --value **80** --value-format markdown --language fr", "ar"),
+        ("delete en/dose", "ar"),
+        ("put en/dose --value 80", "en"),
+    ] {
+        fixture.run_command(&format!("put en/dose --value >38 --value-format text --language ar {EDITOR}"));
+        fixture.run_command(&format!("{command} {EDITOR}"));
+        fixture.run_command(&format!("declare --language en --overwrite {EDITOR}"));
+        // This is the request of `put --as-before` in release 0.3.1.
+        let hints = HintChanges { keywords: Some(Vec::new()), rank: Some(0) };
+        let operations = vec![Operation::put("en/dose", Some("Dose".into()), b">38".to_vec()).with_hints(hints)];
+        runtime.block_on(client.apply_edits(&EditRequest { operations }, None)).unwrap();
+        assert_result(&fixture, "export backup.csv", "en/dose", json!([">38", "text", language]));
+    }
+}
+
+#[test]
+fn a_put_warns_of_declared_text_that_is_not_utf_8() {
+    let fixture = start_fixture();
+    for (name, content, expected) in
+        [("a.md", &b"50 \xB5g"[..], true), ("a.md", "50 µg".as_bytes(), false), ("a.png", b"\x89PNG", false)]
+    {
+        fixture.write_file(name, content);
+        let stderr = fixture.assert_exit_code(&format!("put {name} --file {name} {EDITOR}"), 0).stderr;
+        assert_eq!(String::from_utf8(stderr).unwrap().contains("not UTF-8"), expected, "{content:?}");
+    }
 }

@@ -47,6 +47,8 @@ struct Edit {
     formats: [&'static str; 2],
     /// Whether the edit is a `declare` operation.
     is_declaration: bool,
+    /// The version of the edit that wrote `before`.
+    parent_version: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +56,8 @@ struct KeyModel {
     /// Oldest first.
     log: Vec<Edit>,
     format: Option<&'static str>,
+    /// The record after each edit or revert, oldest first.
+    states: Vec<formats::RecordState>,
 }
 
 struct Run<'a> {
@@ -119,7 +123,9 @@ impl KeyModel {
         let old_format = self.get_format();
         self.format = origin.stated_format.or(self.format).filter(|_| after.is_some());
         let formats = [old_format, self.get_format()];
-        self.log.push(Edit { before: self.get_record(), after, formats, ..origin.clone() });
+        let parent_version = self.list_standing_edits().last().map(|edit| edit.version);
+        self.log.push(Edit { before: self.get_record(), after, formats, parent_version, ..origin.clone() });
+        self.record_state(origin.import_id.is_none());
     }
 
     fn get_format(&self) -> &'static str {
@@ -137,6 +143,14 @@ impl KeyModel {
     fn list_standing_edits(&self) -> Vec<&Edit> {
         let edits = self.log.iter().filter(|edit| edit.target.is_none() && !edit.is_confirmation());
         edits.filter(|edit| self.list_reverts(edit).is_empty()).collect()
+    }
+
+    /// Returns the oldest edit of `target` that stands, or whose fields the record may have carried over.
+    fn find_oldest_effective_edit(&self, target: &Target) -> Option<&Edit> {
+        let standing_edits = self.list_standing_edits();
+        let find_parent = |edit: &&Edit| self.log.iter().find(|older| Some(older.version) == edit.parent_version);
+        let ancestors = std::iter::successors(standing_edits.last().copied(), find_parent);
+        ancestors.chain(standing_edits).filter(|edit| edit.is_selected_by(target)).min_by_key(|edit| edit.version)
     }
 
     fn get_record(&self) -> Record {
@@ -260,6 +274,7 @@ impl<'a> Run<'a> {
             stated_format: self.stated_format,
             formats: ["none"; 2],
             is_declaration: false,
+            parent_version: None,
         }
     }
 
@@ -443,7 +458,13 @@ impl<'a> Run<'a> {
                         assert!(edit.is_import_of(editor) && revert.editor == editor, "{key}: {model:?}");
                     }
                 }
-                model.add_edit(&origin, row.clone());
+                let stated_format = origin.stated_format.or_else(|| model.find_former_format(row));
+                self.outcomes.extend(
+                    (origin.stated_format.is_none()
+                        && stated_format.is_some_and(|format| format != model.get_format()))
+                    .then_some("former format"),
+                );
+                model.add_edit(&Edit { stated_format, ..origin.clone() }, row.clone());
             } else if row.is_some() && origin.stated_format.is_some_and(|format| format != model.get_format()) {
                 model.add_edit(&origin, old_record);
             }
@@ -487,13 +508,15 @@ impl<'a> Run<'a> {
         for (key, model) in &mut self.keys {
             let old_record = model.get_record();
             let is_selected = |edit: &&Edit| edit.is_selected_by(&target);
-            let oldest_edit = model.list_standing_edits().into_iter().find(is_selected).cloned();
+            let oldest_edit = model.find_oldest_effective_edit(&target).cloned();
+            let has_standing_edit = model.list_standing_edits().iter().any(is_selected);
             // An editor that repeats its revert adds nothing to it.
             let is_same_revert = |other: &&Edit| other.target == revert.target && other.editor == revert.editor;
             let is_new = |edit| !model.list_reverts(edit).iter().any(is_same_revert);
             if model.log.iter().filter(is_selected).any(is_new) {
                 model.log.push(revert.clone());
             }
+            // A record that is what preceded the target counts as "already as before".
             let covers_edit = |newer: &&Edit| {
                 oldest_edit.iter().any(|edit| newer.version > edit.version && newer.after != edit.before)
             };
@@ -502,7 +525,7 @@ impl<'a> Run<'a> {
                 assert!(is_listed(&report, "later_edits", key), "{key}: {model:?}");
             }
             if old_record != model.get_record() {
-                self.outcomes.insert(if oldest_edit.is_none() { "undo" } else { "revert" });
+                self.outcomes.insert(if has_standing_edit { "revert" } else { "undo" });
             }
         }
         self.check_reverted_formats();
@@ -594,9 +617,16 @@ fn create_constant_row(prefix: &str) -> Value {
     json!({"key": format!("{prefix}constant"), "value": "text", "title": "Constant"})
 }
 
+/// `TPIR_MODEL_SEEDS=9..24` selects other seeds than those of CI.
+fn list_seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("TPIR_MODEL_SEEDS") else { return 0..SEED_COUNT };
+    let (start, end) = range.split_once("..").expect("TPIR_MODEL_SEEDS must have the form START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
 fn start_fixture() -> Fixture {
     let fixture = Fixture::new();
-    let prefixes = Vec::from_iter((0..SEED_COUNT).map(|seed| format!("seed{seed}/")));
+    let prefixes = Vec::from_iter((0..SEED_COUNT.max(list_seeds().end)).map(|seed| format!("seed{seed}/")));
     let rows = prefixes.iter().map(|prefix| format!("{}\n", create_constant_row(prefix)));
     fixture.write_file("table.jsonl", String::from_iter(rows));
     fixture.start_cluster("--import table.jsonl");
@@ -618,7 +648,7 @@ fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
         (0..STEP_COUNT / 8).for_each(|_| run.run_step());
         run.outcomes
     };
-    let outcomes = BTreeSet::from_iter((0..SEED_COUNT).flat_map(run_seed));
+    let outcomes = BTreeSet::from_iter(list_seeds().flat_map(run_seed));
     let expected = [
         "catch up",
         "catch up with values",

@@ -1,10 +1,16 @@
 //! How an edit changes a record's [`Declaration`].
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tpir_table::{Declaration, LanguageTag, TableError, ValueFormat};
+
+use crate::edit::HexHash;
+
+/// `POST` [`FormerDeclarationsRequest`]: [`FormerDeclarationsReply`].
+pub const FORMER_DECLARATIONS_PATH: &str = "/v1/former-declarations";
 
 /// Removes a field of a declaration. It is no format, and no language has a code of four letters.
 pub const UNDECLARED: &str = "none";
@@ -18,6 +24,20 @@ pub struct Declared<T>(pub Option<T>);
 pub struct DeclarationChanges {
     pub format: Option<Declared<ValueFormat>>,
     pub language: Option<Declared<LanguageTag>>,
+}
+
+/// Asks with which declaration a value would return to its key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerDeclarationsRequest {
+    /// By key. See [`crate::edit::compute_value_hash`].
+    pub value_hashes: BTreeMap<String, HexHash>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerDeclarationsReply {
+    /// By key. Omits a value that the history lacks, and one that would have the record's current declaration.
+    pub declarations: BTreeMap<String, Declaration>,
 }
 
 impl DeclarationChanges {

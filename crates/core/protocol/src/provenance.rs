@@ -83,6 +83,16 @@ pub struct ProvenanceReply {
     pub records: Vec<KeyProvenance>,
     /// The newest requests of which nothing is known. Any key may have been edited in them.
     pub gap: Option<HistoryGap>,
+    /// With [`EditFilter::All`], the imports with an edit of these keys that a restore of `after_version` undoes.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub overridden_imports: BTreeSet<ImportName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ImportName {
+    pub import_id: String,
+    /// `None` for the owner.
+    pub editor: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
+use tpir_protocol::declaration::{FORMER_DECLARATIONS_PATH, FormerDeclarationsReply, FormerDeclarationsRequest};
 use tpir_protocol::deployment::{Deployment, EditorConfig};
 use tpir_protocol::edit::{
     self, AnnotatedEditRequest, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry,
@@ -38,8 +39,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_REPLY_BYTES: usize = 64 << 20;
 /// The upload of a larger body may outlast the timeout.
 const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
-const READ_ONLY_PATHS: [&str; 7] = [
+const READ_ONLY_PATHS: [&str; 8] = [
     PROVENANCE_PATH,
+    FORMER_DECLARATIONS_PATH,
     edit::READ_PATH,
     edit::KEYS_PATH,
     edit::EXPORT_PATH,
@@ -218,6 +220,13 @@ impl ApiClient {
 
     pub async fn read_provenance(&self, request: &ProvenanceRequest) -> Result<ProvenanceReply, ApiError> {
         self.post(PROVENANCE_PATH, request, None).await
+    }
+
+    pub async fn find_former_declarations(
+        &self,
+        request: &FormerDeclarationsRequest,
+    ) -> Result<FormerDeclarationsReply, ApiError> {
+        self.post(FORMER_DECLARATIONS_PATH, request, None).await
     }
 
     pub async fn read_activity(&self, request: &ActivityRequest) -> Result<ActivityReply, ApiError> {

@@ -5,6 +5,7 @@
 mod batches;
 mod corrections;
 mod declaration;
+mod former_values;
 mod key_history;
 mod plan;
 mod reservation;
@@ -29,7 +30,7 @@ use self::plan::PendingEdit;
 pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 pub use self::reservation::check_capacity;
 use self::reservation::{plan_reservation, reserve_capacity};
-pub use self::restore::PreservedEdits;
+pub use self::restore::{PreservedEdits, VersionComparison};
 use self::sender::BatchSender;
 use self::window::RequestWindow;
 use crate::{ApiClient, ApiError, TableFile};

@@ -11,7 +11,7 @@ mod table_file;
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{
     ChangedKeys, Corrections, DeclarationPlan, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits,
-    ScannedFile, apply_import, check_capacity, measure_quota_growth,
+    ScannedFile, VersionComparison, apply_import, check_capacity, measure_quota_growth,
 };
 pub use indexing::index_deferred_records;
 pub use markup::UndeclaredMarkup;

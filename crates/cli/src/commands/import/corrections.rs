@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use serde_json::json;
 use tpir_editor::{ApiClient, Corrections, ImportPlan, TableFile};
 use tpir_protocol::history::LaterEdit;
+use tpir_protocol::provenance::ImportName;
 use tpir_protocol::scope::KeyScope;
 
 use super::Details;
@@ -40,7 +41,8 @@ impl CorrectionArguments {
         let _progress = start_progress("Reading the history", None);
         if let Some(after_version) = self.keep_edits_after {
             let preserved = plan.preserve_later_edits(client, scope, after_version).await?;
-            if let keys @ [key, ..] = &plan.compare_with_version(client, file, after_version, &preserved).await?[..] {
+            let comparison = plan.compare_with_version(client, file, after_version, &preserved).await?;
+            if let keys @ [key, ..] = &comparison.unexported_keys[..] {
                 bail!(Refusal(format!(
                     "the file is no export of version {after_version}: {} records, such as {key:?}, differ from it, and \
                      may have corrections that the file lacks. Nothing was written. Pass the version that the export \
@@ -53,9 +55,16 @@ impl CorrectionArguments {
             details.add_edits("repeated_edits", "repeat", &preserved.repeated);
             let mut imports = client.list_imports().await?.imports;
             imports.retain(|import| import.last_version > after_version);
-            details.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
+            for import in &imports {
+                let name = ImportName { import_id: import.import_id.clone(), editor: import.editor.clone() };
+                let label = if comparison.overridden_imports.contains(&name) { "overrides" } else { "later" };
+                details.text += &format!("{label} {}\n", format_import(import));
+            }
             details.report.insert("later_imports".into(), json!(imports));
-        } else if !self.overwrite_corrections {
+            details.report.insert("overridden_imports".into(), json!(comparison.overridden_imports));
+            return Ok(());
+        }
+        if !self.overwrite_corrections {
             let corrections = plan.find_corrections(client, file, self.accept_gaps_before.unwrap_or(0)).await?;
             if !self.keep_corrections {
                 check_conflicts(&corrections)?;
@@ -76,7 +85,7 @@ impl CorrectionArguments {
                 );
             }
         }
-        Ok(())
+        Ok(plan.restore_former_declarations(client).await?)
     }
 }
 

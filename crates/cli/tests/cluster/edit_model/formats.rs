@@ -5,6 +5,13 @@ use super::*;
 /// `none` stands for an undeclared format, and for an absent record.
 const FORMATS: [&str; 4] = ["none", "text", "markdown", "html"];
 
+#[derive(Debug)]
+pub(super) struct RecordState {
+    value: Option<String>,
+    format: &'static str,
+    is_single_edit: bool,
+}
+
 impl Edit {
     fn changes_format(&self) -> bool {
         self.formats[0] != self.formats[1]
@@ -17,6 +24,25 @@ impl Edit {
 }
 
 impl KeyModel {
+    pub(super) fn record_state(&mut self, is_single_edit: bool) {
+        let value = get_field(&self.get_record(), 0).cloned();
+        self.states.push(RecordState { value, format: self.get_format(), is_single_edit });
+    }
+
+    /// Returns the format that the value of `row` had until it was replaced together with its format, if the row
+    /// would otherwise inherit one.
+    pub(super) fn find_former_format(&self, row: &Record) -> Option<&'static str> {
+        let index = self.states.iter().rposition(|state| state.value.as_ref() == get_field(row, 0))?;
+        let replaces_format = |pair: &&[RecordState]| {
+            pair[0].format != pair[1].format && (pair[0].value != pair[1].value || pair[1].is_single_edit)
+        };
+        self.states[index..]
+            .windows(2)
+            .find(replaces_format)
+            .map(|pair| pair[0].format)
+            .filter(|_| self.get_format() != "none")
+    }
+
     /// Returns the formats that the record may have after the standing edits, or after a restore of `version`.
     ///
     /// There are several only if a declaration was made for a value that came or went with a format of its own.
@@ -76,6 +102,7 @@ impl Run<'_> {
             assert!(valid_formats.contains(format), "{key} is {format}; expected {valid_formats:?}: {model:?}");
             self.outcomes.extend((format != model.get_format()).then_some("revert format"));
             model.format = Some(format);
+            model.record_state(false);
         }
     }
 
@@ -130,7 +157,7 @@ fn a_format_stays_with_its_value_and_a_declaration_changes_nothing_else() {
         }
         run.outcomes
     };
-    let outcomes = BTreeSet::from_iter((0..SEED_COUNT).flat_map(run_seed));
+    let outcomes = BTreeSet::from_iter(list_seeds().flat_map(run_seed));
     let expected = ["keep format", "restore format", "revert format", "repeat", "revert", "undo"];
     assert!(outcomes.is_superset(&expected.into()), "{outcomes:?}");
 }

@@ -63,12 +63,19 @@ pub struct ImportPlan {
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
     pub(super) unchanged_rows: Vec<PendingEdit>,
+    pub(super) inheriting_rows: HashMap<Box<str>, InheritingRow>,
     /// The rows that change at most the declaration of their record.
     pub(super) same_content_count: u64,
     /// Unchanged rows that are written to show that the file has a correction.
     pub(super) confirmations: Vec<PendingEdit>,
     /// The net growth of the table that `puts` cause, before compression.
     pub(super) added_bytes: u64,
+}
+
+/// A row that changes its record's value, and omits a format or a language that the record declares.
+pub(super) struct InheritingRow {
+    pub value_hash: HexHash,
+    pub declaration_changes: DeclarationChanges,
 }
 
 /// Numbers of records, by what the import does with them.
@@ -167,7 +174,7 @@ impl ImportPlan {
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
         let (mut written_bytes, mut replaced_bytes, mut deleted_bytes) = (0, 0, 0);
         let (mut unchanged_rows, mut same_content_count) = (Vec::new(), 0);
-        let mut undeclared_markup = UndeclaredMarkup::default();
+        let (mut undeclared_markup, mut inheriting_rows) = (UndeclaredMarkup::default(), HashMap::new());
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
@@ -190,6 +197,13 @@ impl ImportPlan {
                         continue;
                     }
                     counts.changed += 1;
+                    let ScannedRecord { value_hash, declaration_changes, .. } = record;
+                    if value_hash != entry.value_hash
+                        && declaration_changes.apply_to(entry.declaration)
+                            != declaration_changes.apply_to(Declaration::default())
+                    {
+                        inheriting_rows.insert(key.clone(), InheritingRow { value_hash, declaration_changes });
+                    }
                     written_bytes += u64::from(record.value_bytes);
                     replaced_bytes += entry.value_bytes;
                     let added_quota_bytes =
@@ -229,6 +243,7 @@ impl ImportPlan {
             puts,
             deletions,
             unchanged_rows,
+            inheriting_rows,
             same_content_count,
             confirmations: Vec::new(),
             added_bytes: written_bytes.saturating_sub(replaced_bytes),

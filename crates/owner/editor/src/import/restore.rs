@@ -1,6 +1,6 @@
 //! Restoring an export: each record becomes what the export and the standing single edits since then make it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,7 +10,7 @@ use tpir_protocol::history::{
     EditOrigin, HistoryRequest, LaterEdit, LaterEditsRequest, OWNER_NAME, PastEdit, get_revert_target,
     parse_editor_revert_id,
 };
-use tpir_protocol::provenance::{EditFilter, ProvenanceRequest, RestoredDeclaration};
+use tpir_protocol::provenance::{EditFilter, ImportName, ProvenanceRequest, RestoredDeclaration};
 use tpir_protocol::scope::KeyScope;
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
 use tpir_table::Declaration;
@@ -29,6 +29,15 @@ pub struct PreservedEdits {
     pub kept: Vec<LaterEdit>,
     /// An import has overwritten or preceded the edit, so the restore repeats it on the exported record.
     pub repeated: Vec<LaterEdit>,
+}
+
+/// What the history since an export's version says about a restore.
+#[derive(Debug)]
+pub struct VersionComparison {
+    /// The sorted keys whose row the table did not hold in that version, which shows that the file is no export of it.
+    pub unexported_keys: Vec<String>,
+    /// The imports of which the restore undoes an edit. It preserves reverts and `declare` operations.
+    pub overridden_imports: BTreeSet<ImportName>,
 }
 
 impl ImportPlan {
@@ -85,8 +94,7 @@ impl ImportPlan {
         Ok(preserved)
     }
 
-    /// Returns the sorted keys whose row the table did not hold in `version`, which shows that `file` is no
-    /// export of that version. The history must have no gap after it. The records of `preserved` are not from the file.
+    /// The history must have no gap after `version`. The records of `preserved` are not from `file`.
     ///
     /// Each record that was edited since then also gets the declaration that the publisher finds in its history.
     pub async fn compare_with_version(
@@ -95,7 +103,7 @@ impl ImportPlan {
         file: &TableFile,
         version: u64,
         preserved: &PreservedEdits,
-    ) -> Result<Vec<String>> {
+    ) -> Result<VersionComparison> {
         let list_rows = || self.list_edits().chain(&self.unchanged_rows);
         let kept_keys = HashSet::<&str>::from_iter(preserved.kept.iter().map(|edit| &*edit.key));
         let keys = Vec::from_iter(list_rows().map(|edit| &*edit.key).chain(kept_keys.iter().copied()));
@@ -105,7 +113,9 @@ impl ImportPlan {
         let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
             .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, request.clone()));
         let (mut unexported_keys, mut declarations, mut kept_edits) = (Vec::new(), HashMap::new(), Vec::new());
+        let mut overridden_imports = BTreeSet::new();
         while let Some(reply) = replies.try_next().await? {
+            overridden_imports.extend(reply.overridden_imports);
             for record in reply.records {
                 let mut has_current_content = false;
                 if let Some(edit) = unchecked_edits.remove(&*record.key) {
@@ -134,7 +144,7 @@ impl ImportPlan {
         drop(replies);
         self.restore_declarations(&declarations);
         kept_edits.into_iter().for_each(|edit| self.add_edit(edit));
-        Ok(unexported_keys)
+        Ok(VersionComparison { unexported_keys, overridden_imports })
     }
 
     /// `declarations` has the restored declaration of some keys, and whether the record is then what it is now.

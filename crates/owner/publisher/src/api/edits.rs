@@ -20,7 +20,7 @@ use tpir_table::{Hash, Record, RequestRecord, validate_key};
 use super::authentication::Caller;
 use super::declarations::check_declarations;
 use super::error::ApiResult;
-use super::history::check_past_edits;
+use super::history::{check_past_edits, restore_former_declaration};
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::bulk_pool::run_in_bulk_pool;
@@ -178,7 +178,9 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     };
     // The task outlives a cancelled request.
     let (request, permit) = run_blocking(move || Ok((parse_request(), permit))).await?;
-    let (request, _permit) = compress_request(&caller, request?, permit).await?;
+    let mut request = request?;
+    restore_former_declaration(&caller, &mut request).await?;
+    let (request, _permit) = compress_request(&caller, request, permit).await?;
     check_declarations(&caller, &request).await?;
     let request = check_past_edits(&caller, request).await?;
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))

@@ -4,7 +4,8 @@ use anyhow::Result;
 use axum::body::Body;
 use axum::response::Response;
 use axum::{Extension, Json};
-use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT};
+use tpir_protocol::declaration::{DeclarationChanges, FormerDeclarationsReply, FormerDeclarationsRequest};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT, compute_value_hash};
 use tpir_protocol::history::{
     ActivityReply, ActivityRequest, EditOrigin, HistoryReply, HistoryRequest, ImportList, LaterEdit, LaterEditsRequest,
 };
@@ -21,7 +22,7 @@ use super::validation::parse_json;
 use crate::credentials::check_key_scope;
 use crate::history::{HistoryReader, truncate_later_edits};
 use crate::rejection::{convert_table_error, create_invalid_error, create_unavailable_error};
-use crate::session::{Change, ConditionalEdit, Request};
+use crate::session::{Change, ConditionalEdit, EditAction, Request};
 
 pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<HistoryReply>> {
     let (body, _permit) = caller.read_body(body).await?;
@@ -78,6 +79,40 @@ pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -
     let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
     let read_reply = move || history.read_provenance(&request, editor.as_deref(), read_record);
     reply_with_progress(progress.clone(), run_long_read(progress, read_reply)).await
+}
+
+pub async fn find_former_declarations(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
+    let (body, _permit) = caller.read_body(body).await?;
+    let FormerDeclarationsRequest { value_hashes } = parse_json(&body)?;
+    let keys = Vec::from_iter(value_hashes.keys().cloned());
+    keys.iter().try_for_each(|key| validate_key(key.as_bytes())).map_err(convert_table_error)?;
+    let (history, view, _) = open_history_of_keys(&caller, &keys, 0).await?;
+    let progress = history.progress.clone();
+    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+    let read_reply = move || {
+        Ok(FormerDeclarationsReply { declarations: history.find_former_declarations(&value_hashes, read_record)? })
+    };
+    reply_with_progress(progress.clone(), run_long_read(progress, read_reply)).await
+}
+
+/// A single put that states the whole record except for its declaration is how a program that knows no declarations
+/// undoes an edit, as `put --as-before` of release 0.3.1 does. It brings a former value back with its own.
+pub async fn restore_former_declaration(caller: &Caller, request: &mut Request) -> Result<(), ErrorReply> {
+    let (Change::Edits(edits), None) = (&mut request.change, &request.import_id) else { return Ok(()) };
+    let [ConditionalEdit { action: EditAction::Put(put), .. }] = &mut edits[..] else { return Ok(()) };
+    if !put.omits_only_declaration() {
+        return Ok(());
+    }
+    let value_hashes =
+        [(String::from_utf8_lossy(&put.record.key).into(), compute_value_hash(&put.record.value))].into();
+    let (view, _) = caller.read_newest_view().await?;
+    let history = open_history_at(caller, &view).await?;
+    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+    let declarations = run_blocking(move || history.find_former_declarations(&value_hashes, read_record)).await?;
+    if let Some(declaration) = declarations.into_values().next() {
+        *put = put.clone().with_declaration(DeclarationChanges::replace_with(declaration));
+    }
+    Ok(())
 }
 
 /// Like [`open_history`], for a request about the edits of `keys` after `after_version`.

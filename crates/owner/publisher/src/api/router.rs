@@ -7,6 +7,7 @@ use axum::middleware::{map_request, map_request_with_state, map_response_with_st
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use tpir_protocol::declaration::FORMER_DECLARATIONS_PATH;
 use tpir_protocol::edit;
 use tpir_protocol::history::{ACTIVITY_PATH, HISTORY_PATH, IMPORTS_PATH, LATER_EDITS_PATH, REVERT_PATH};
 use tpir_protocol::provenance::PROVENANCE_PATH;
@@ -36,6 +37,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(HISTORY_PATH, post(history::read_key_history))
         .route(LATER_EDITS_PATH, post(history::find_later_edits))
         .route(PROVENANCE_PATH, post(history::read_provenance))
+        .route(FORMER_DECLARATIONS_PATH, post(history::find_former_declarations))
         .route(IMPORTS_PATH, get(history::list_imports))
         .route(REVERT_PATH, post(revert::revert_page))
         .route(ACTIVITY_PATH, post(history::read_activity))

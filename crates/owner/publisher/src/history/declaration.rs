@@ -4,13 +4,13 @@
 //! hinders no revert. Such a declaration stays when older edits are undone, unless one of them replaced both the
 //! content and that field: the former value then returns with its own format or language.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use anyhow::Result;
 use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::history::EditOrigin;
-use tpir_protocol::provenance::{FieldHashes, RestoredDeclaration};
+use tpir_protocol::provenance::{FieldHashes, ImportName, RestoredDeclaration};
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
 use tpir_table::{Declaration, Record};
 
@@ -90,8 +90,8 @@ impl KeyRestore {
         Self { current, content: Rollback::new(record.0), declaration, repeated, carried, record }
     }
 
-    /// `is_later` is whether the edit follows the restored version.
-    fn add_digest(&mut self, mut digest: Digest, before: Declaration, is_later: bool) {
+    /// `is_later` is whether the edit follows the restored version. Returns its import if the restore undoes the edit.
+    fn add_digest(&mut self, mut digest: Digest, before: Declaration, is_later: bool) -> Option<ImportName> {
         digest.resolve_against(&mut self.record);
         let Digest { edit, content_hashes } = &digest;
         let (origin, changes_content) = (&edit.origin, content_hashes[0] != content_hashes[1]);
@@ -112,6 +112,9 @@ impl KeyRestore {
             self.repeated = self.repeated.with_defaults(fields.with_content_of(result));
             self.carried = DeclarationChanges::replace_with(result);
         }
+        let is_overridden = is_selected && status == EditStatus::Standing && (changes_content || !undoing.is_empty());
+        let EditOrigin { import_id, editor, .. } = digest.edit.origin;
+        import_id.filter(|_| is_overridden).map(|import_id| ImportName { import_id, editor })
     }
 
     fn finish(self) -> RestoredDeclaration {
@@ -122,7 +125,7 @@ impl KeyRestore {
 }
 
 impl HistoryReader {
-    /// Returns the declaration that a restore of `after_version` gives each of `keys`.
+    /// Returns the declaration that a restore of `after_version` gives each of `keys`, and the imports that it overrides.
     ///
     /// `read_record` reads this reader's version.
     pub(super) fn find_restored_declarations<'a>(
@@ -130,15 +133,16 @@ impl HistoryReader {
         keys: &[&'a str],
         after_version: u64,
         read_record: impl Fn(&str) -> Result<Option<Record>>,
-    ) -> Result<HashMap<&'a str, RestoredDeclaration>> {
+    ) -> Result<(HashMap<&'a str, RestoredDeclaration>, BTreeSet<ImportName>)> {
         let restores = keys.iter().map(|&key| Ok((key, KeyRestore::new(read_record(key)?.as_ref()))));
         let mut restores: HashMap<_, _> = restores.collect::<Result<_>>()?;
         let convert_entry = |(_, chunk_index): ChunkId, origin: &EditOrigin, entry: Entry| {
             (Digest::new(origin.clone(), chunk_index, &entry), get_declaration(entry.previous.as_ref()), entry.key)
         };
-        let first_version = after_version.saturating_add(1);
+        let (first_version, mut overridden_imports) = (after_version.saturating_add(1), BTreeSet::new());
         self.visit_converted_entries(keys, first_version..u64::MAX, convert_entry, |(digest, before, key)| {
-            restores.get_mut(&*key).expect("only `keys` are visited").add_digest(digest, before, true);
+            let restore = restores.get_mut(&*key).expect("only `keys` are visited");
+            overridden_imports.extend(restore.add_digest(digest, before, true));
             ControlFlow::Continue(())
         })?;
         let keys = Vec::from_iter(keys.iter().copied().filter(|key| restores[key].content.needs_older_edit()));
@@ -148,7 +152,7 @@ impl HistoryReader {
             restore.add_digest(digest, before, false);
             restore.content.needs_older_edit()
         })?;
-        Ok(restores.into_iter().map(|(key, restore)| (key, restore.finish())).collect())
+        Ok((restores.into_iter().map(|(key, restore)| (key, restore.finish())).collect(), overridden_imports))
     }
 }
 

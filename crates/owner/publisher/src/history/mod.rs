@@ -12,6 +12,7 @@ mod copying;
 mod declaration;
 mod digest;
 mod expiry;
+mod former_value;
 mod key_index;
 mod key_revert;
 mod maintenance;

@@ -89,9 +89,11 @@ impl HistoryReader {
         })?;
 
         let restored_keys = Vec::from_iter(digests_by_key.keys().copied().filter(|_| filter == EditFilter::All));
-        let declarations = self.find_restored_declarations(&restored_keys, after_version, &read_record)?;
+        let (declarations, overridden_imports) =
+            self.find_restored_declarations(&restored_keys, after_version, &read_record)?;
 
-        let (mut reply, mut byte_count) = (ProvenanceReply { key_count: 0, records: Vec::new(), gap }, 0);
+        let (mut reply, mut byte_count) =
+            (ProvenanceReply { key_count: 0, records: Vec::new(), gap, overridden_imports }, 0);
         while byte_count < PAGE_BYTES
             && let Some(&key) = keys.get(reply.key_count)
         {

@@ -116,6 +116,11 @@ impl Put {
         Self { declaration_changes, ..self }
     }
 
+    pub fn omits_only_declaration(&self) -> bool {
+        let HintChanges { keywords, rank } = &self.hint_changes;
+        !self.keep_title && keywords.is_some() && rank.is_some() && self.declaration_changes.is_empty()
+    }
+
     /// Encodes the record as the successor of `view` would, so that the sequencer rarely has to. An invalid record is
     /// left for the sequencer to reject. Blocks.
     pub fn compress_record(&mut self, view: &View) -> Result<()> {

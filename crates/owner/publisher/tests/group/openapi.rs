@@ -37,6 +37,7 @@ fn every_documented_example_succeeds_with_a_reply_that_matches_its_schema() {
         history::ACTIVITY_PATH,
         history::LATER_EDITS_PATH,
         tpir_protocol::provenance::PROVENANCE_PATH,
+        tpir_protocol::declaration::FORMER_DECLARATIONS_PATH,
     ];
     assert_eq!(BTreeSet::from_iter(paths.keys().map(String::as_str)), BTreeSet::from(expected_paths));
 

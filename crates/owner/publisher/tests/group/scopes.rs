@@ -116,6 +116,8 @@ fn a_credential_with_prefixes_reaches_no_other_key_on_any_route() {
         ("/v1/history", json!({"key": "dose/a"}), 403),
         ("/v1/later-edits", json!({"keys": ["es/a"], "after_version": 1}), 200),
         ("/v1/later-edits", json!({"keys": ["es/a", "dose/a"], "after_version": 1}), 403),
+        ("/v1/former-declarations", json!({"value_hashes": {"es/a": "0".repeat(64)}}), 200),
+        ("/v1/former-declarations", json!({"value_hashes": {"dose/a": "0".repeat(64)}}), 403),
         ("/v1/provenance", json!({"keys": ["es/a"]}), 200),
         ("/v1/provenance", json!({"keys": ["es/a", "dose/a"]}), 403),
         ("/v1/keys", json!({"key_prefixes": ["es/a"]}), 200),
