@@ -158,7 +158,7 @@ pub fn build_batch(
         builder.plan.index_cache = (class == RequestClass::Bulk).then_some(&index_cache);
         let pop_request = || match class {
             RequestClass::Interactive => queue.pop_front(class),
-            RequestClass::Bulk => bulk_requests.pop_front(),
+            RequestClass::Bulk => bulk_requests.pop_front().map(|queued| queue.replace_with_retry(queued)),
         };
         let mut requests = std::iter::from_fn(pop_request).take(request_count);
         while builder.has_room(limit)

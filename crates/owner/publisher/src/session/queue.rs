@@ -52,6 +52,16 @@ impl RequestQueue {
         Some(queued)
     }
 
+    /// Returns the queued retry of a request whose handler has ended, or else that request.
+    ///
+    /// A bulk request may time out while it is prepared. Its retry takes over that work, instead of timing out too.
+    pub fn replace_with_retry(&self, original: QueuedRequest) -> QueuedRequest {
+        let Some(record) = original.request.record.filter(|_| original.reply.is_closed()) else { return original };
+        let mut queue = self.classes[original.request.get_class() as usize].lock();
+        let index = queue.iter().position(|queued| queued.request.record == Some(record) && !queued.reply.is_closed());
+        index.and_then(|index| queue.remove(index)).unwrap_or(original)
+    }
+
     /// Rises whenever the leader takes a bulk request of an import or a revert.
     pub fn count_import_steps(&self) -> u64 {
         self.import_step_count.load(Ordering::Relaxed)

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use tpir_fixtures::{fetch_metric, wait_until};
-use tpir_protocol::edit::{ErrorCode, ErrorReply, Operation, Precondition};
+use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, Operation, Precondition};
 
 use crate::fixture::{Fixture, create_put};
 
@@ -94,4 +94,27 @@ fn only_single_edits_compress_search_index_lists_while_other_edits_wait() {
     assert_eq!(count_lists(), 0);
     fixture.apply_edits(create_titled_puts("correction", 1), None).unwrap();
     assert!(count_lists() >= 6);
+}
+
+#[test]
+fn a_bulk_request_is_committed_although_each_attempt_ends_before_its_planning() {
+    let fixture = start_without_pacing();
+    fixture.wait_until_all_joined();
+    let (leader_index, request) =
+        (fixture.wait_for_leader(), EditRequest { operations: create_titled_puts("guide", 3000) });
+    let send_attempt = || {
+        let (client, request) = (fixture.client.clone(), request.clone());
+        fixture.runtime.spawn(async move { client.apply_edits(&request, Some("large")).await })
+    };
+    let count_open_requests = || read_metric(&fixture, leader_index, "tpir_publisher_open_edit_requests");
+    let mut attempt = send_attempt();
+    wait_until("an attempt is acknowledged", || {
+        wait_until("only the newest attempt is queued", || count_open_requests() == 1 || attempt.is_finished());
+        let retry = send_attempt();
+        wait_until("the retry is queued", || count_open_requests() == 2 || retry.is_finished());
+        std::mem::replace(&mut attempt, retry).abort();
+        attempt.is_finished()
+    });
+    fixture.runtime.block_on(attempt).unwrap().unwrap();
+    assert_eq!(fixture.read_value("guide-2999").unwrap(), "imported");
 }
