@@ -186,19 +186,27 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))
 }
 
-/// Queues `request`, and returns its version once that is acknowledged, and the operations that a revert skipped.
-pub async fn submit_request(caller: &Caller, request: Request) -> Result<(u64, Vec<usize>), ErrorReply> {
+/// Queues `request` at once. The future returns its version once that is acknowledged, and the operations that a revert
+/// skipped. `edits.timeout_ms` starts when the future is first polled.
+pub fn submit_request(
+    caller: &Caller,
+    request: Request,
+) -> impl Future<Output = Result<(u64, Vec<usize>), ErrorReply>> {
     let (replica, started_at) = (&caller.state.replica, Instant::now());
-    let _open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
+    let open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
+    let decision = caller.session.queue.push_back(request);
     let acknowledgment = async {
-        let outcome = caller.session.queue.push_back(request).await.ok()?;
+        let _open_request = open_request;
+        let outcome = decision.await.ok()?;
         caller.wait_for_receipts(outcome.version).await;
         Some(outcome)
     };
-    let outcome = caller.wait_for_acknowledgment(acknowledgment).await?;
-    let skipped_indices = outcome.result?;
-    replica.metrics.ack_seconds.observe(started_at.elapsed().as_secs_f64());
-    Ok((outcome.version, skipped_indices))
+    async move {
+        let outcome = caller.wait_for_acknowledgment(acknowledgment).await?;
+        let skipped_indices = outcome.result?;
+        replica.metrics.ack_seconds.observe(started_at.elapsed().as_secs_f64());
+        Ok((outcome.version, skipped_indices))
+    }
 }
 
 fn parse_boolean_header(headers: &HeaderMap, name: &str) -> Result<bool, ErrorReply> {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use axum::body::Body;
 use axum::{Extension, Json};
-use futures::future::join_all;
+use futures::future::try_join_all;
 use tpir_protocol::edit::{
     AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation, compute_part_title_change_count,
 };
@@ -131,13 +131,15 @@ async fn apply_page(
     drop(view);
     let max_part_length = if is_deferred { MAX_OPERATION_COUNT } else { MAX_OPERATION_COUNT.min(change_count / 2) };
     let mut parts = Vec::from_iter(operations.chunks(max_part_length));
-    // The parts are queued together, so that the page waits behind other bulk requests only once.
-    let apply_part =
-        |part: &[Operation]| apply_operations(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone());
+    // The parts are queued together, so that the page waits behind other bulk requests only once. They are awaited
+    // in turn, so that each has the whole timeout: a repeated page would count the applied parts as unchanged.
+    let prepare_part =
+        |part: &[Operation]| prepare_request(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone());
     while !parts.is_empty() {
-        let results = join_all(parts.iter().map(|part| apply_part(part))).await;
-        for (part, result) in std::mem::take(&mut parts).into_iter().zip(results) {
-            match result {
+        let requests = try_join_all(parts.iter().map(|part| prepare_part(part))).await?;
+        let acknowledgments = Vec::from_iter(requests.into_iter().map(|request| submit_request(caller, request)));
+        for (part, acknowledgment) in std::mem::take(&mut parts).into_iter().zip(acknowledgments) {
+            match acknowledgment.await {
                 Ok((version, skipped_indices)) => {
                     reply.version = reply.version.max(version);
                     skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
@@ -167,15 +169,15 @@ async fn apply_page(
     Ok((reply, skipped_keys))
 }
 
-async fn apply_operations(
+async fn prepare_request(
     caller: &Caller,
     operations: Vec<Operation>,
     revert_id: &str,
     reverted_editor: Option<String>,
     EditNote { author, reason }: EditNote,
-) -> Result<(u64, Vec<usize>), ErrorReply> {
+) -> Result<Request, ErrorReply> {
     let request = convert_edits(AnnotatedEditRequest { operations, author, reason })?;
     let (credential, import_id) = (caller.credential.clone(), Some(revert_id.into()));
     let request = Request { credential, import_id, is_revert: true, reverted_editor, ..request };
-    submit_request(caller, compress_request(caller, request, ()).await?.0).await
+    Ok(compress_request(caller, request, ()).await?.0)
 }
