@@ -16,14 +16,24 @@ In the seed's own history the record was right, which hid the harm. An edit now 
 Only the newest revert on the record's line of descent skips edits, so one hash tracks that line. Asking only whether the edit stands was not
 enough: the first run of a revert ends that, and a second run must list the record too.
 
+Seed 62 then showed the same kind. The revert of an editor took that editor's own undo as already undone, and so its edit as still reverted.
+Whether an edit stands is now asked of the history before this revert too.
+
 ## Seeds 23 and 25: the model was wrong
 
 A target had several edits of a key, another revert had already selected the oldest, and a restore then wrote the record from before all of them.
 The API defines `unchanged` as records that already have their content from before the target, and the product counted it so. The model
 compared with the record before the oldest edit *that stood*, which the target itself had written.
 
-The model now follows each edit's parent, and compares with the record before the oldest edit that stands or is an ancestor of the record. It still
+The model now follows each edit's parent, and compares with the record before the oldest edit of the target that stands, or is an ancestor of such an edit or of the record. It still
 exempts exactly one record. It also demands more than before: a reverted edit whose fields a standing edit carried over must be listed.
+
+## Seed 46 still fails
+
+A feed's two imports are reverted. The revert of the first is undone, a put changes the title, and the revert of the second is undone. The value is then
+that of the first import, although the second is the newest standing change of it. The feed's next import takes the undo that wrote
+the value for a correction, and keeps and lists a row with a new value that it should write. Nothing is lost, and release 0.3.1 does the same.
+The cause is in `FieldChanges::new`, which needs that reading for a revert whose target it does not know. It is not fixed, and the model is unchanged.
 
 ## The rule that a restore brings back no reverted value
 

@@ -145,12 +145,14 @@ impl KeyModel {
         edits.filter(|edit| self.list_reverts(edit).is_empty()).collect()
     }
 
-    /// Returns the oldest edit of `target` that stands, or whose fields the record may have carried over.
+    /// Returns the oldest edit of `target` that stands, or whose fields such an edit or the record may have carried over.
     fn find_oldest_effective_edit(&self, target: &Target) -> Option<&Edit> {
         let standing_edits = self.list_standing_edits();
         let find_parent = |edit: &&Edit| self.log.iter().find(|older| Some(older.version) == edit.parent_version);
-        let ancestors = std::iter::successors(standing_edits.last().copied(), find_parent);
-        ancestors.chain(standing_edits).filter(|edit| edit.is_selected_by(target)).min_by_key(|edit| edit.version)
+        let selected_edits = standing_edits.iter().filter(|edit| edit.is_selected_by(target));
+        let descendants = selected_edits.chain(standing_edits.last());
+        let ancestors = descendants.flat_map(|&edit| std::iter::successors(Some(edit), find_parent));
+        ancestors.filter(|edit| edit.is_selected_by(target)).min_by_key(|edit| edit.version)
     }
 
     fn get_record(&self) -> Record {

@@ -505,6 +505,16 @@ fn a_revert_lists_a_record_that_carried_over_its_edit_after_an_undo() {
 }
 
 #[test]
+fn the_revert_of_an_editor_lists_a_later_edit_of_a_record_whose_revert_that_editor_undid() {
+    let fixture = start_fixture();
+    run_leaked(&fixture, "put dose --value spam");
+    let revert_id = run_editor(&fixture, "revert --editor leaked --after-version 1")["revert_id"].clone();
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    run_leaked(&fixture, &format!("revert {}", revert_id.as_str().unwrap()));
+    assert_eq!(list_keys(&run_editor(&fixture, "revert --editor leaked --after-version 1")["later_edits"]), ["dose"]);
+}
+
+#[test]
 fn a_restore_brings_back_no_reverted_addition_that_a_put_has_carried_over() {
     let fixture = start_fixture();
     let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();

@@ -3,7 +3,7 @@
 use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
-use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep, is_marker};
+use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback, RollbackStep, is_marker};
 use tpir_table::{Declaration, Record};
 
 use super::batch::Entry;
@@ -18,6 +18,8 @@ pub(super) struct KeyRevert<'a> {
     /// Who runs the revert. `None` for the owner.
     editor: Option<&'a str>,
     pub rollback: Rollback<Option<HexHash>>,
+    /// Unlike that of `rollback`, it takes the target's own reverts as standing, which they are until this revert.
+    prior_tracker: RevertTracker<Option<HexHash>>,
     /// That of the target's newest edit, whose page reverts the key.
     pub chunk_id: Option<ChunkId>,
     /// The highest rank that an edit of the target replaced, or 0.
@@ -33,9 +35,9 @@ pub(super) struct KeyRevert<'a> {
     has_other_result: bool,
     /// Whether a record that stands may have a part of what the target wrote.
     is_incomplete: bool,
-    /// Of the record before the target's oldest edit that stands, or from which the current record descends.
+    /// Of the record before the target's oldest edit that stands, or from which such an edit or the record descends.
     previous_hash: Option<Option<HexHash>>,
-    /// The record that a revert brought back. The current record descends from no edit between its writer and that revert.
+    /// The record that a revert brought back. Nothing descends from the edits between its writer and that revert.
     returned_hash: Option<Option<HexHash>>,
     oldest_version: u64,
     current_declaration: Declaration,
@@ -74,8 +76,9 @@ impl<'a> KeyRevert<'a> {
             self.max_rank = self.max_rank.max(entry.previous.as_ref().map_or(0, |record| record.hints.rank));
         }
         let (is_reverted, is_ancestor) = (tracker.list_reverts(origin).next().is_some(), self.returned_hash.is_none());
-        let is_in_effect = is_selected && (!is_reverted || is_ancestor) && !is_marker(origin, hashes);
-        let returned_hash = self.returned_hash.or(origin.is_revert().then_some(hashes[1]));
+        let was_standing = self.prior_tracker.add_edit(origin, hashes) != EditStatus::Reverted;
+        let is_in_effect = is_selected && (was_standing || !is_reverted || is_ancestor) && !is_marker(origin, hashes);
+        let returned_hash = self.returned_hash.filter(|_| !is_in_effect).or(origin.is_revert().then_some(hashes[1]));
         self.returned_hash = returned_hash.filter(|&hash| hash != hashes[0]);
         self.oldest_version = origin.version;
         let is_undone = is_selected || is_reverted;
