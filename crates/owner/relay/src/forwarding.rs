@@ -220,7 +220,12 @@ impl Forwarding<'_> {
 
     fn handle_timers(&mut self, deadline: Instant) -> Result<(), ForwardingFailure> {
         let (now, operators) = (Instant::now(), self.list_unanswered());
-        let is_late = self.late_at.take_if(|time| now >= *time).is_some() && self.has_other_quorum(operators);
+        let is_due = self.late_at.is_some_and(|time| now >= time);
+        if is_due {
+            // An operator of the other quorum may be silent only for a moment.
+            self.late_at = Some(now + MIN_LATE_MARGIN);
+        }
+        let is_late = is_due && self.has_other_quorum(operators);
         if is_late || now >= deadline {
             let unanswered = self.members.iter().filter(|member| member.nonce.is_none());
             unanswered.flat_map(|member| &member.transmissions).for_each(|sent| sent.link.avoid_replica(now));

@@ -48,9 +48,17 @@ impl Link {
         }
     }
 
+    fn open_link(&self, requests: &mpsc::Sender<Bytes>) {
+        self.state.lock().get_or_insert_with(|| LinkState {
+            avoidance: std::mem::take(&mut self.saved_avoidance.lock()),
+            ..LinkState::new(requests.clone())
+        });
+    }
+
     /// Fails the pending requests.
     pub fn close_link(&self) {
         let Some(state) = self.state.lock().take() else { return };
+        *self.saved_avoidance.lock() = state.avoidance;
         for query in state.pending_queries.into_values() {
             _ = query.events.send((query.tag, QueryEvent::Lost));
         }
@@ -61,7 +69,7 @@ impl Link {
     async fn run_connection(self: &Arc<Self>, tls: &TlsClientConfig, root: &RootState) -> Result<(), BoxError> {
         let (requests, outgoing_frames) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         let handle_frame = |frame| {
-            self.state.lock().get_or_insert_with(|| LinkState::new(requests.clone()));
+            self.open_link(&requests);
             self.handle_frame(frame, root)
         };
         tokio::select! {
@@ -191,6 +199,18 @@ mod tests {
 
     use super::*;
     use crate::link::OutgoingQuery;
+
+    #[test]
+    fn a_replica_stays_avoided_after_it_reconnects() {
+        let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(0)));
+        let (requests, now) = (mpsc::channel(1).0, Instant::now());
+        link.open_link(&requests);
+        assert!(!link.lock_state().unwrap().is_avoided(now));
+        link.avoid_replica(now);
+        link.close_link();
+        link.open_link(&requests);
+        assert!(link.lock_state().unwrap().is_avoided(now));
+    }
 
     #[test]
     fn a_client_that_abandons_its_queries_leaves_half_of_the_credit_until_they_are_answered() {

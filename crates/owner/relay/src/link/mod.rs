@@ -49,6 +49,8 @@ pub(crate) struct Link {
     queue_permits: Arc<Semaphore>,
     /// `None` while the link is closed.
     state: Mutex<Option<LinkState>>,
+    /// That of the latest state, while the link is closed. A replica must not end its avoidance by reconnecting.
+    saved_avoidance: Mutex<Avoidance>,
 }
 
 pub(crate) struct LinkState {
@@ -106,7 +108,7 @@ impl AsRef<[u8]> for QueuedRequest {
 
 impl Link {
     pub fn new(address: String, changes: Arc<Notify>, queue_permits: Arc<Semaphore>) -> Arc<Self> {
-        Arc::new(Self { address, changes, queue_permits, state: Mutex::default() })
+        Arc::new(Self { address, changes, queue_permits, state: Mutex::default(), saved_avoidance: Mutex::default() })
     }
 
     /// Returns `None` while the link is closed.
