@@ -45,6 +45,11 @@ host serves about 2,000 lookups a second. At 3,000 offered, 2dfb180 served 1,801
 The three were measured only together, on ten busy cores with the AVX2 kernel, in one run each: at 700 offered, goodput rose from 260 to 617 a
 second. At 1,500 the generator itself ran 0.4 to 0.8 s late, and both paths collapsed: 168 a second relayed, and 144 direct.
 
+On the idle host they raised goodput at 3,000 offered to 2,256 to 2,366, against 1,795 to 2,232 for 2dfb180, and p99 at 2,000 a second was 186 to
+198 ms. [The performance page](../docs/performance.md#relays) has the table. Nothing has been tuned yet. Of the 12.8 ms that a lookup costs the
+host, the scan takes 5.4 and the generator 3.9, so without GFNI the relay alone cannot double the peak. In a profile on a GFNI host, X25519 in
+`curve25519-dalek` took over a quarter of the operators' I/O threads, and curve arithmetic about a third of the generator.
+
 Two amplifiers remain. A relay whose own threads are late still resets connections, and those readers go direct. And when operators need
 seconds for a pass, a client takes its relay for silent after 2.5 s, and repeats the lookup at the other relay and then directly. The test of the
 device emulator showed this: on two busy cores it failed three times of three through relays, and once of three directly. It keeps the direct path.
