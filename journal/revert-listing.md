@@ -28,12 +28,24 @@ compared with the record before the oldest edit *that stood*, which the target i
 The model now follows each edit's parent, and compares with the record before the oldest edit of the target that stands, or is an ancestor of such an edit or of the record. It still
 exempts exactly one record. It also demands more than before: a reverted edit whose fields a standing edit carried over must be listed.
 
-## Seed 46 still fails
+## Five of seeds 0 to 100 still fail
 
-A feed's two imports are reverted. The revert of the first is undone, a put changes the title, and the revert of the second is undone. The value is then
+All five concern an import's verdict, not a revert. None is fixed, and the model is unchanged for them. Release 0.3.1 fails seeds 46, 79 and 94
+at the same assertions, and stops earlier in seed 62. The test with formats passed seeds 0 to 99, before the change for seed 62.
+
+| Seeds | What the import does |
+|---|---|
+| 46, 82, 94 | It keeps and lists a record, but names a revert that selects no edit which wrote the row. Only seed 46 is analysed, below. |
+| 62, 79 | With `--keep-corrections`, it writes a value that was reverted, and does not list it. |
+
+In seeds 62 and 79, the importing credential's own later import was reverted too, but a standing edit carried over its field. By reading,
+`FieldChanges::new` takes that import as the credential's last change of the field, which ends the protection of older reverts. The model counts only
+imports that stand. The docs say "since your imports last changed that field", and do not decide between the two.
+
+In seed 46, a feed's two imports are reverted. The revert of the first is undone, a put changes the title, and the revert of the second is undone. The value is then
 that of the first import, although the second is the newest standing change of it. The feed's next import takes the undo that wrote
 the value for a correction, and keeps and lists a row with a new value that it should write. Nothing is lost, and release 0.3.1 does the same.
-The cause is in `FieldChanges::new`, which needs that reading for a revert whose target it does not know. It is not fixed, and the model is unchanged.
+The cause is in `FieldChanges::new`, which needs that reading for a revert whose target it does not know.
 
 ## The rule that a restore brings back no reverted value
 
