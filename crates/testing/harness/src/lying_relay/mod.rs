@@ -74,7 +74,8 @@ pub struct Reader {
     index: usize,
     /// The serial of each root document that the client has verified, and since when.
     pub root_serials: Mutex<Vec<(u64, Instant)>>,
-    rate_limited_at: Mutex<Option<Instant>>,
+    /// When each relay, by base URL, last replied with status 429.
+    rate_limited_at: Mutex<HashMap<String, Instant>>,
 }
 
 /// One request of `reader`, and the way to the real relay.
@@ -224,13 +225,13 @@ impl LyingRelay {
     }
 
     async fn refuse_request(&self, call: &RelayCall<'_>, is_query: bool) -> Result<Bytes, NetError> {
-        let rate_limited_at = *call.reader.rate_limited_at.lock();
+        let rate_limited_at = call.reader.rate_limited_at.lock().get(call.base_url).copied();
         if rate_limited_at.is_some_and(|time| (QUEUEING_ALLOWANCE..RATE_LIMIT_RETRY_AFTER).contains(&time.elapsed())) {
             call.record_violation("requests were sent to a relay before its Retry-After");
         }
         self.record_message();
         if self.started_at.elapsed() < RATE_LIMIT_DURATION {
-            *call.reader.rate_limited_at.lock() = Some(Instant::now());
+            call.reader.rate_limited_at.lock().insert(call.base_url.into(), Instant::now());
             return Err(NetError::RateLimited { retry_after: Some(RATE_LIMIT_RETRY_AFTER.as_secs().to_string()) });
         }
         let outcome = RelayedOutcome::Overloaded { retry_after_ms: OVERLOAD_RETRY_AFTER.as_millis() as u32 };
