@@ -59,10 +59,17 @@ pub async fn replace_operator(cluster: &TestCluster, operator: OperatorId, durat
 
     let scan_server = &cluster.nodes[cluster.find_nodes(operator, Role::Scan)[0]];
     let address = scan_server.config.get_node_config().metrics_listen.context("the node has no metrics listener")?;
+    let metric =
+        if cluster.find_relays().is_empty() { "tpir_scan_queries_total" } else { "tpir_scan_relayed_queries_total" };
+    // A relay's own lookups count in the metric too.
+    let count_sent_queries = || cluster.client_routes.get_operator_query_counts()[operator.index()];
+    let initial_sent_count = count_sent_queries();
     retry_step(|| async {
-        let query_count =
-            spawn_blocking(move || tpir_fixtures::fetch_metric(address, "tpir_scan_queries_total")).await?;
-        ensure!(query_count > Some(0.0), "no client has followed the replacement of operator {operator}");
+        let query_count = spawn_blocking(move || tpir_fixtures::fetch_metric(address, metric)).await?;
+        ensure!(
+            query_count > Some(0.0) && count_sent_queries() > initial_sent_count,
+            "no client has followed the replacement of operator {operator}"
+        );
         Ok(())
     })
     .await
