@@ -1,7 +1,7 @@
 //! Nodes whose standard output and error are one full pipe, as under a stalled journal.
 
-use std::io::{PipeReader, Write};
-use std::net::TcpStream;
+use std::io::{PipeReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tpir_fixtures::wait_until;
@@ -9,6 +9,8 @@ use tpir_fixtures::wait_until;
 use crate::fixture::{ChildGuard, Fixture};
 
 const NODES: [(&str, &str); 3] = [("publisher", "publisher-0"), ("mirror", "mirror-1"), ("scan", "scan-1-r0-s0")];
+/// Exceeds the 16,384 lines that a node queues for its log.
+const LOG_LINE_COUNT: usize = 17_000;
 
 fn create_stopped_cluster() -> Fixture {
     let fixture = Fixture::new();
@@ -23,6 +25,22 @@ fn spawn_with_full_pipe(fixture: &Fixture, role: &str, name: &str) -> (ChildGuar
     (ChildGuard(command.stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap()), reader)
 }
 
+/// The node logs each failed TLS handshake at the debug level.
+fn fill_log_queue(address: SocketAddr) {
+    const THREAD_COUNT: usize = 8;
+    let fail_handshake = || {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(b"not TLS").unwrap();
+        // The node may close or reset the connection.
+        let _ = stream.read_to_end(&mut Vec::new());
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..THREAD_COUNT {
+            scope.spawn(|| (0..LOG_LINE_COUNT / THREAD_COUNT).for_each(|_| fail_handshake()));
+        }
+    });
+}
+
 fn wait_for_exit_code(node: &mut ChildGuard) -> Option<i32> {
     wait_until("the node exits", || node.0.try_wait().unwrap().is_some());
     node.0.wait().unwrap().code()
@@ -32,9 +50,13 @@ fn wait_for_exit_code(node: &mut ChildGuard) -> Option<i32> {
 fn every_role_exits_on_sigterm() {
     let fixture = create_stopped_cluster();
     for (role, name) in NODES {
+        let path = format!("{name}/config.toml");
+        let node_section = "[node]\nlog_filter = \"tpir_server_runtime=debug\"\n";
+        fixture.write_file(&path, fixture.read_file(&path).replace("[node]\n", node_section));
         let (mut node, _reader) = spawn_with_full_pipe(&fixture, role, name);
         let address = fixture.find_process(name).load_config().unwrap().get_node_config().listen;
         wait_until("the node listens", || TcpStream::connect(address).is_ok());
+        fill_log_queue(address);
         kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
         assert_eq!(wait_for_exit_code(&mut node), Some(0), "{role}");
     }
