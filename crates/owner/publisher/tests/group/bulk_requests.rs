@@ -3,7 +3,10 @@
 use std::num::NonZero;
 
 use tpir_fixtures::{fetch_metric, wait_until};
-use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, Operation, Precondition};
+use tpir_protocol::edit::{
+    EditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation, Precondition, compute_part_title_change_count,
+};
+use tpir_protocol::history::RevertRequest;
 
 use crate::fixture::{Fixture, create_put};
 
@@ -117,4 +120,29 @@ fn a_bulk_request_is_committed_although_each_attempt_ends_before_its_planning() 
     });
     fixture.runtime.block_on(attempt).unwrap().unwrap();
     assert_eq!(fixture.read_value("guide-2999").unwrap(), "imported");
+}
+
+#[test]
+fn a_revert_in_a_large_table_is_split_like_an_import() {
+    const CHANGED_RECORD_COUNT: usize = 1500;
+    let fixture = start_without_pacing();
+    fixture.wait_until_all_joined();
+    let create_puts = |prefix: usize, count: usize, value: &str| {
+        Vec::from_iter((0..count).map(|index| create_put(&format!("{prefix}-{index}"), value)))
+    };
+    for prefix in 0..12 {
+        fixture.apply_edits(create_puts(prefix, MAX_OPERATION_COUNT, "1"), None).unwrap();
+    }
+    fixture.import_records("bad", create_puts(0, CHANGED_RECORD_COUNT, "2"));
+    let record_count = fixture.run_request(fixture.client.get_table_info()).unwrap().record_count;
+    // An operation may replace a title, which is two changes.
+    let min_part_count = CHANGED_RECORD_COUNT.div_ceil(compute_part_title_change_count(record_count) / 2) as u64;
+    assert!(min_part_count > 2);
+
+    let count_requests = || read_metric(&fixture, fixture.wait_for_leader(), "tpir_publisher_ack_seconds_count");
+    let old_request_count = count_requests();
+    let request = RevertRequest { import_id: "bad".into(), ..RevertRequest::default() };
+    let reply = fixture.run_request(fixture.client.revert_page(&request)).unwrap();
+    assert_eq!((reply.reverted, reply.next_cursor), (CHANGED_RECORD_COUNT as u64, None));
+    assert_eq!(count_requests() - old_request_count, min_part_count);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tpir_fixtures::feed::poll_feed;
@@ -186,6 +186,31 @@ fn steady_titled_edits_do_not_block_an_automatic_relayout() {
         get_status(&fixture).job.is_some()
     });
     wait_for_switch(&fixture);
+}
+
+#[test]
+fn a_slow_import_postpones_an_automatic_relayout() {
+    /// The leader takes an import for ended if it has had no request for this long.
+    const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+    let fixture = Fixture::start();
+    let deferred_put = Operation { defer_index: true, ..Operation::put("new", Some("Asthma".into()), Vec::new()) };
+    fixture.apply_edits(vec![deferred_put], None).unwrap();
+    let import_part = || fixture.import_records("slow", vec![create_put("a", "1"), create_put("b", "1")]);
+    let mut send_times = vec![Instant::now()];
+    import_part();
+    start_scan_servers(&fixture, 7);
+    let deadline = Instant::now() + 3 * CHECK_INTERVAL;
+    while Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+        send_times.push(Instant::now());
+        import_part();
+    }
+    let job = get_status(&fixture).job;
+    send_times.push(Instant::now());
+    // A busy host may interrupt the import itself.
+    let has_paused = send_times.windows(3).any(|times| times[2] - times[0] >= CHECK_INTERVAL);
+    assert!(job.is_none() || has_paused, "{job:?}");
+    wait_until("the leader starts a relayout", || get_status(&fixture).job.is_some());
 }
 
 #[test]
