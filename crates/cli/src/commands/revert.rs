@@ -71,6 +71,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         allow_incomplete,
         allow_wider_rows,
         defer_index: true,
+        start_version: None,
         author,
         reason,
     };
@@ -78,6 +79,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         let client = editor.create_client()?;
         // Fails after the default timeout if the publisher is unreachable.
         let table = client.get_table_info().await?;
+        request.start_version = Some(table.version);
         let (client, progress) =
             (client.with_timeout(WRITE_TIMEOUT), start_progress("Reverting", after_version.is_none().then_some(1)));
         let (mut total, mut written_ids, mut names) = (RevertReply::default(), Vec::new(), Vec::new());

@@ -23,6 +23,8 @@ pub const IMPORT_ID_HEADER: &str = "import-id";
 pub const MAX_IMPORT_ID_BYTES: usize = 64;
 /// The value `true` confirms an import that fills more than half of the history.
 pub const ALLOW_HISTORY_EXPIRY_HEADER: &str = "allow-history-expiry";
+/// Carries [`RevertRequest::start_version`].
+pub const START_VERSION_HEADER: &str = "start-version";
 /// Selects the owner where a request names an editor. No credential can have this name.
 pub const OWNER_NAME: &str = "(owner)";
 
@@ -300,6 +302,11 @@ pub struct RevertRequest {
     /// Lets the revert of many deletions set [`crate::edit::Operation::defer_index`], which is much faster.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub defer_index: bool,
+    /// The table's version before the first attempt. What the caller's revert has restored since then counts in
+    /// [`RevertReply::reverted`], so a retry replies like the attempt whose reply was lost. It is sent as
+    /// [`START_VERSION_HEADER`], which a publisher of release 0.3.1 ignores.
+    #[serde(skip)]
+    pub start_version: Option<u64>,
     /// With `reason`, the [`EditNote`] of the revert.
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     pub author: Option<String>,

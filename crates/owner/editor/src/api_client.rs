@@ -239,7 +239,11 @@ impl ApiClient {
 
     /// Reverts one page of edits. A rejected request may have reverted a part of it.
     pub async fn revert_page(&self, request: &RevertRequest) -> Result<RevertReply, ApiError> {
-        self.post(history::REVERT_PATH, request, None).await
+        let mut client = self.clone();
+        if let Some(version) = request.start_version {
+            client.headers.insert(history::START_VERSION_HEADER, version.into());
+        }
+        client.post(history::REVERT_PATH, request, None).await
     }
 
     async fn open_stream<T: DeserializeOwned>(&self, path: &str) -> Result<RecordStream<T>, ApiError> {

@@ -3,12 +3,13 @@
 use std::collections::HashSet;
 
 use axum::body::Body;
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use futures::future::try_join_all;
 use tpir_protocol::edit::{
     AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation, compute_part_title_change_count,
 };
-use tpir_protocol::history::{EditNote, LaterEdit, RevertReply, RevertRequest};
+use tpir_protocol::history::{EditNote, LaterEdit, RevertReply, RevertRequest, START_VERSION_HEADER};
 use tpir_table::MatrixId;
 
 use super::authentication::Caller;
@@ -25,9 +26,14 @@ use crate::session::Request;
 /// A page lists its remaining keys as later edits after this many attempts in which other edits overtook them all.
 const MAX_FAILED_ATTEMPT_COUNT: usize = 8;
 
-pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RevertReply>> {
+pub async fn revert_page(
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<RevertReply>> {
     let (body, _permit) = caller.read_body(body).await?;
     let mut request: RevertRequest = parse_json(&body)?;
+    request.start_version = parse_start_version(&headers)?;
     let note = EditNote { author: request.author.clone(), reason: request.reason.clone() };
     note.validate().map_err(create_invalid_error)?;
     let _scan_permit = caller.state.admit_scan()?;
@@ -48,6 +54,12 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
         reply.next_cursor = run_blocking(move || find_added_page(&history, &request, end)).await??;
     }
     Ok(Json(reply))
+}
+
+fn parse_start_version(headers: &HeaderMap) -> Result<Option<u64>, ErrorReply> {
+    let Some(value) = headers.get(START_VERSION_HEADER) else { return Ok(None) };
+    let create_error = || create_invalid_error(format!("the {START_VERSION_HEADER} header must be a version number"));
+    value.to_str().ok().and_then(|text| text.parse().ok()).map(Some).ok_or_else(create_error)
 }
 
 async fn plan_page(
@@ -157,14 +169,14 @@ async fn apply_page(
             }
         }
     }
-    if skipped_keys.len() == operations.len() {
-        reply.revert_id.clear();
-    }
     let listed_edits = reply.later_edits.extract_if(.., |edit| skipped_keys.contains(&edit.key));
     let listed_keys = HashSet::<_>::from_iter(listed_edits.map(|edit| edit.key));
     for key in &skipped_keys {
         reply.reverted -= u64::from(!marked_keys.contains(key));
         reply.unchanged -= u64::from(marked_keys.contains(key) && !listed_keys.contains(key));
+    }
+    if skipped_keys.len() == operations.len() && reply.reverted == 0 {
+        reply.revert_id.clear();
     }
     Ok((reply, skipped_keys))
 }

@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use tpir_protocol::edit::{ErrorReply, IDEMPOTENCY_KEY_HEADER};
-use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, IMPORT_ID_HEADER};
+use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, IMPORT_ID_HEADER, START_VERSION_HEADER};
 use tpir_protocol::strict_json::Object;
 
 use super::error::ApiResult;
@@ -36,7 +36,13 @@ fn validate_head(Parts { method, uri, headers, .. }: &Parts) -> Result<(), Error
         let message = format!("{} takes no query parameters; got {query:.MAX_QUOTED_CHARS$}", uri.path());
         return Err(create_invalid_error(message));
     }
-    for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY_HEADER, IMPORT_ID_HEADER, ALLOW_HISTORY_EXPIRY_HEADER] {
+    for name in [
+        AUTHORIZATION.as_str(),
+        IDEMPOTENCY_KEY_HEADER,
+        IMPORT_ID_HEADER,
+        ALLOW_HISTORY_EXPIRY_HEADER,
+        START_VERSION_HEADER,
+    ] {
         if headers.get_all(name).iter().count() > 1 {
             return Err(create_invalid_error(format!("the {name} header is repeated")));
         }

@@ -17,6 +17,12 @@ use super::tables::ChunkId;
 pub(super) struct KeyRevert<'a> {
     /// Who runs the revert. `None` for the owner.
     editor: Option<&'a str>,
+    /// See [`tpir_protocol::history::RevertRequest::start_version`].
+    start_version: Option<u64>,
+    /// Whether this revert has changed the record since `start_version`.
+    is_already_restored: bool,
+    /// The declaration that the next edit to be added wrote.
+    written_declaration: Declaration,
     pub rollback: Rollback<Option<HexHash>>,
     /// Unlike that of `rollback`, it takes the target's own reverts as standing, which they are until this revert.
     prior_tracker: RevertTracker<Option<HexHash>>,
@@ -57,16 +63,37 @@ pub(super) struct KeyPlan {
     pub needs_marker: bool,
     /// Present if an edit of the target is not undone.
     pub later_edit: Option<Option<EditOrigin>>,
+    /// Whether an earlier attempt of the request has restored the record. It excludes `needs_marker`.
+    pub is_already_restored: bool,
 }
 
 impl<'a> KeyRevert<'a> {
-    pub fn new(current_hash: Option<HexHash>, current_declaration: Declaration, editor: Option<&'a str>) -> Self {
+    pub fn new(
+        current_hash: Option<HexHash>,
+        current_declaration: Declaration,
+        editor: Option<&'a str>,
+        start_version: Option<u64>,
+    ) -> Self {
         let (rollback, declaration) = (Rollback::new(current_hash), DeclarationRollback::new(current_declaration));
-        Self { editor, rollback, current_declaration, declaration, ..Self::default() }
+        Self {
+            editor,
+            start_version,
+            written_declaration: current_declaration,
+            rollback,
+            current_declaration,
+            declaration,
+            ..Self::default()
+        }
     }
 
     pub fn add_entry(&mut self, target: &RevertTarget, chunk_id: ChunkId, origin: &EditOrigin, entry: Entry) {
         let hashes = [entry.previous.as_ref().map(compute_record_hash), entry.content_hash];
+        let previous_declaration = get_declaration(entry.previous.as_ref());
+        let written_declaration = std::mem::replace(&mut self.written_declaration, previous_declaration);
+        self.is_already_restored |= self.start_version.is_some_and(|version| origin.version > version)
+            && origin.editor.as_deref() == self.editor
+            && target.has_written(origin)
+            && (hashes[0] != hashes[1] || previous_declaration != written_declaration);
         let (is_selected, tracker) = (target.contains(origin), &self.rollback.tracker);
         if is_selected {
             self.chunk_id.get_or_insert(chunk_id);
@@ -84,7 +111,7 @@ impl<'a> KeyRevert<'a> {
         let is_undone = is_selected || is_reverted;
         let (status, step) = self.rollback.add_edit(origin, hashes, is_selected);
         let effect = EditEffect { step, changes_content: hashes[0] != hashes[1], is_undone };
-        self.add_declaration(origin, get_declaration(entry.previous.as_ref()), effect, is_selected);
+        self.add_declaration(origin, previous_declaration, effect, is_selected);
         match step {
             RollbackStep::Undo => self.restored = Some(entry.previous),
             RollbackStep::StopAtEdit => self.later_edit = Some(Some(origin.clone())),
@@ -151,6 +178,7 @@ impl<'a> KeyRevert<'a> {
             declaration: is_redeclared.then_some(declaration),
             needs_marker: self.needs_marker,
             later_edit,
+            is_already_restored: self.is_already_restored && !self.needs_marker,
         }
     }
 }

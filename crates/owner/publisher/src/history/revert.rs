@@ -118,7 +118,8 @@ pub fn plan_revert_page(
         Ok((&*entry.key, (record.as_ref().map(compute_record_hash), get_declaration(record.as_ref()))))
     });
     let current_records: HashMap<_, _> = current_records.collect::<Result<_>>()?;
-    let (mut reverts, mut operations) = (read_key_reverts(history, &current_records, &target, editor)?, Vec::new());
+    let (mut reverts, mut operations) =
+        (read_key_reverts(history, &current_records, &target, editor, request.start_version)?, Vec::new());
     let (keys, after_version) = (Vec::from_iter(current_records.keys().copied()), target.selection.versions.start - 1);
     let is_undone = |origin: &EditOrigin| target.contains(origin) || target.has_written(origin);
     for (key, revert) in history.find_unmarked_keys(&keys, after_version, is_undone, &read_record)? {
@@ -141,8 +142,9 @@ pub fn plan_revert_page(
         if revert.chunk_id != Some(*chunk_id) && retry.is_none() {
             continue;
         }
-        let KeyPlan { restored, declaration, needs_marker, later_edit } = revert.finish(current_records[&**key].0);
-        let is_reverted = restored.is_some() || declaration.is_some();
+        let KeyPlan { restored, declaration, needs_marker, later_edit, is_already_restored } =
+            revert.finish(current_records[&**key].0);
+        let is_reverted = restored.is_some() || declaration.is_some() || is_already_restored;
         reply.reverted += u64::from(is_reverted);
         reply.unchanged += u64::from(!is_reverted && later_edit.is_none());
         reply.later_edits.extend(later_edit.map(|origin| LaterEdit { key: key.clone(), origin }));
@@ -164,7 +166,7 @@ pub fn plan_revert_page(
         let (allow_wider_rows, if_unedited_since) = (request.allow_wider_rows, Some(history.version));
         operations.push(Operation { allow_wider_rows, if_unedited_since, ..operation });
     }
-    reply.revert_id.extend((!operations.is_empty()).then(|| target.revert_id.clone()));
+    reply.revert_id.extend((!operations.is_empty() || reply.reverted > 0).then(|| target.revert_id.clone()));
     let earlier_editors = target.list_earlier_editors(history)?;
     let RevertTarget { revert_id, selection, chunk_ids, .. } = target;
     let last_chunk_id = chunk_ids.unwrap_or_default().pop();
@@ -226,8 +228,10 @@ fn read_key_reverts<'a>(
     current_records: &HashMap<&'a str, (Option<HexHash>, Declaration)>,
     target: &RevertTarget,
     editor: Option<&'a str>,
+    start_version: Option<u64>,
 ) -> Result<HashMap<&'a str, KeyRevert<'a>>> {
-    let create_revert = |(&key, &(content_hash, declaration))| (key, KeyRevert::new(content_hash, declaration, editor));
+    let create_revert =
+        |(&key, &(content_hash, declaration))| (key, KeyRevert::new(content_hash, declaration, editor, start_version));
     let mut reverts = HashMap::<_, _>::from_iter(current_records.iter().map(create_revert));
     let keys = Vec::from_iter(current_records.keys().copied());
     history.visit_entries(&keys, target.selection.versions.start..u64::MAX, |chunk_id, origin, entry| {

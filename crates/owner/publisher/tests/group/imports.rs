@@ -91,3 +91,22 @@ fn an_import_that_would_fill_half_of_the_history_needs_confirmation() {
     assert_eq!(fixture.run_request(client.list_imports()).unwrap().gaps, []);
     fixture.run_request(client.with_history_expiry_allowed().apply_edits(&request, None)).unwrap();
 }
+
+#[test]
+fn a_retried_revert_counts_what_its_earlier_attempt_restored() {
+    let fixture = Fixture::start();
+    fixture.put_value("same", "1");
+    let version =
+        fixture.import_records("bad", vec![create_put("same", "1"), create_put("a", "2"), create_put("b", "2")]);
+    let revert_page = |start_version| {
+        let request = RevertRequest { import_id: "bad".into(), start_version, ..RevertRequest::default() };
+        let reply = fixture.run_request(fixture.client.revert_page(&request)).unwrap();
+        ((reply.reverted, reply.unchanged, reply.revert_id), reply.version)
+    };
+    let (first_summary, revert_version) = revert_page(Some(version));
+    assert_eq!(first_summary, (2, 1, "revert:bad".into()));
+    assert_eq!(revert_page(Some(version)).0, first_summary);
+    for start_version in [None, Some(revert_version)] {
+        assert_eq!(revert_page(start_version).0, (0, 3, String::new()));
+    }
+}
