@@ -137,10 +137,11 @@ pub fn compute_min_deferred_title_count(record_count: u64) -> u64 {
 }
 
 /// Returns the number of added and removed titles at which an import or a revert ends a request. Every node applies a
-/// request in one step, for which single edits wait. The titles of a smaller table share more lists, so more of them
-/// rewrite the same number of bytes (journal/edits-during-imports.md).
+/// request in one step, for which single edits wait. In a table of under 100,000 records, the rewritten bytes grow with the
+/// table's size but only with the fourth root of this number, since most titles share lists. Smaller requests there would
+/// multiply an import's work (journal/edits-during-imports.md).
 pub fn compute_part_title_change_count(record_count: u64) -> usize {
-    (40_000_000 / record_count.max(1)).max(400) as usize
+    (400.0 * (100_000.0 / record_count.max(1) as f64).max(1.0).powi(4)) as usize
 }
 
 impl Operation {

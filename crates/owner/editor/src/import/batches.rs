@@ -5,10 +5,16 @@ use tpir_table::Directory;
 
 use super::plan::PendingEdit;
 
-const MAX_BATCH_EDIT_COUNT: usize = MAX_OPERATION_COUNT / 4;
+const MAX_BATCH_EDIT_COUNT: usize = MAX_OPERATION_COUNT / TITLE_BATCH_SCALE as usize;
 const MAX_BATCH_CONTENT_BYTES: u64 = 1 << 20;
 /// The limit on the total width of the rows that a request's keys map to.
 const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
+/// An upper estimate of the search index rows that an added or removed title rewrites.
+const INDEX_BYTES_PER_TITLE_CHANGE: u64 = 100_000;
+/// The size of the whole index, for each record.
+const INDEX_BYTES_PER_RECORD: u64 = 500;
+/// Multiplies the limits above for a request whose cost is mostly that of the index, since its titles share lists.
+const TITLE_BATCH_SCALE: u64 = 4;
 
 /// Sorts `edits` by row and splits them. A batch ends with the edit that reaches a limit.
 ///
@@ -28,8 +34,8 @@ pub(super) fn split_into_batches<'a>(
         size.edit_count += 1;
         size.content_bytes += u64::from(edit.content_bytes);
         size.row_count += u64::from(last_row_index.replace(row_index) != Some(row_index));
-        // The words of a replaced text are in the search index too, so it counts as one title.
-        size.title_change_count += usize::from(edit.title_change_count).max((!edit.is_addition).into());
+        size.title_change_count += usize::from(edit.title_change_count);
+        size.text_change_count += usize::from(edit.title_change_count == 0 && !edit.is_addition);
         if size.is_full(row_bytes, record_count) || index + 1 == edits.len() {
             batches.push(&edits[index + 1 - size.edit_count..=index]);
             size = BatchSize::default();
@@ -44,14 +50,19 @@ struct BatchSize {
     content_bytes: u64,
     row_count: u64,
     title_change_count: usize,
+    /// The words of a replaced text are in the search index too, so it counts towards the limit on title changes.
+    text_change_count: usize,
 }
 
 impl BatchSize {
     fn is_full(&self, row_bytes: u64, record_count: u64) -> bool {
-        self.edit_count >= MAX_BATCH_EDIT_COUNT
-            || self.content_bytes >= MAX_BATCH_CONTENT_BYTES
-            || self.row_count * row_bytes >= MAX_BATCH_ROW_BYTES
-            || self.title_change_count >= compute_part_title_change_count(record_count)
+        let index_bytes =
+            (self.title_change_count as u64 * INDEX_BYTES_PER_TITLE_CHANGE).min(record_count * INDEX_BYTES_PER_RECORD);
+        let scale = if index_bytes > self.row_count * row_bytes { TITLE_BATCH_SCALE } else { 1 };
+        self.edit_count >= scale as usize * MAX_BATCH_EDIT_COUNT
+            || self.content_bytes >= scale * MAX_BATCH_CONTENT_BYTES
+            || self.row_count * row_bytes >= scale * MAX_BATCH_ROW_BYTES
+            || self.title_change_count + self.text_change_count >= compute_part_title_change_count(record_count)
     }
 }
 
@@ -87,8 +98,11 @@ mod tests {
             (1_000_000, true, 1, 400),
             (1_000_000, false, 0, 400),
             (1_000_000, false, 2, 200),
-            (50_000, false, 2, 400),
-            (25_000, false, 2, 800),
+            (100_000, false, 2, 200),
+            (50_000, false, 2, 3200),
+            // The limit on the content ends these requests.
+            (25_000, false, 2, 4195),
+            (25_000, false, 0, 1049),
         ] {
             for edit in &mut edits {
                 (edit.is_addition, edit.title_change_count) = (is_addition, title_change_count);
