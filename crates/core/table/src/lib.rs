@@ -17,6 +17,7 @@ mod matrix;
 mod matrix_state;
 mod merkle;
 mod metadata;
+mod parallel;
 mod probe;
 mod proof;
 mod record;

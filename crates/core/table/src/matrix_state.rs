@@ -1,5 +1,6 @@
 //! The step of one matrix from one version to the next.
 
+use crate::parallel::map_in_parallel;
 use crate::{
     GROUP_ROW_COUNT, Geometry, Hash, MatrixChange, MatrixManifest, MatrixMetadata, MerkleForest, NodeChange, RowPatch,
     StoredRecordRef, TableError, decode_row, hash_row,
@@ -31,6 +32,13 @@ pub struct RowChange {
     /// Without padding.
     pub new_row: Vec<u8>,
     pub new_leaf: Hash,
+}
+
+/// Each pair has the figure of the old row, then that of the new one.
+struct PatchedRow {
+    change: RowChange,
+    record_counts: [usize; 2],
+    byte_counts: [usize; 2],
 }
 
 impl MatrixState {
@@ -106,11 +114,13 @@ impl MatrixState {
     }
 
     /// Validates `change`. `read_row` returns a row of the current version.
-    pub fn prepare_change<E: From<TableError>>(
+    ///
+    /// The rows of a large change are processed in parallel, since every later version waits for it on every node.
+    pub fn prepare_change<E: From<TableError> + Send>(
         &self,
         change: &MatrixChange,
         max_value_bytes: u32,
-        mut read_row: impl FnMut(u32) -> Result<Vec<u8>, E>,
+        read_row: impl Fn(u32) -> Result<Vec<u8>, E> + Sync,
     ) -> Result<MatrixTransition, E> {
         change.geometry.validate()?;
         let (mut manifest, mut metadata) = (self.manifest.clone(), self.metadata.clone());
@@ -123,18 +133,25 @@ impl MatrixState {
         manifest.directory_hash = metadata.directory.compute_hash();
         manifest.verify_directory(&metadata.directory)?;
 
-        let mut rows: Vec<RowChange> = Vec::new();
-        for patch in &change.row_patches {
-            let row_index = patch.row_index;
-            if row_index >= metadata.directory.row_count() || rows.last().is_some_and(|row| row.row_index >= row_index)
-            {
+        let mut min_row_index = 0;
+        for &RowPatch { row_index, .. } in &change.row_patches {
+            if !(min_row_index..metadata.directory.row_count()).contains(&row_index) {
                 return Err(TableError::InvalidPatch { row_index, reason: "row_index is out of range or order" }.into());
             }
+            min_row_index = row_index + 1;
+        }
+        let patched_rows = map_in_parallel(&change.row_patches, |patch| {
             for record in &patch.inserted_records {
                 self.validate_content(record.to_ref(), max_value_bytes)?;
             }
-            rows.push(self.patch_row(&mut manifest, &metadata, patch, read_row(row_index)?)?);
+            Ok::<_, E>(self.patch_row(change.geometry, &metadata, patch, read_row(patch.row_index)?)?)
+        })?;
+        let adjust = |total: u64, [old, new]: [usize; 2]| total.saturating_add(new as u64).saturating_sub(old as u64);
+        for row in &patched_rows {
+            manifest.record_count = adjust(manifest.record_count, row.record_counts);
+            manifest.record_bytes = adjust(manifest.record_bytes, row.byte_counts);
         }
+        let rows = Vec::from_iter(patched_rows.into_iter().map(|row| row.change));
         let (roots, node_changes) = self.forest.prepare_update(rows.iter().map(|row| (row.row_index, row.new_leaf)));
         manifest.roots = roots;
         Ok(MatrixTransition { old_manifest: self.manifest.clone(), manifest, metadata, rows, node_changes })
@@ -158,25 +175,26 @@ impl MatrixState {
         self.metadata.dictionary.decode_record(record)?.validate(limit)
     }
 
-    /// Applies `patch` to `old_row` and updates the totals of `manifest`.
+    /// Applies `patch` to `old_row`. `geometry` and `metadata` are those of the new version.
     fn patch_row(
         &self,
-        manifest: &mut MatrixManifest,
+        geometry: Geometry,
         metadata: &MatrixMetadata,
         patch: &RowPatch,
         old_row: Vec<u8>,
-    ) -> Result<RowChange, TableError> {
+    ) -> Result<PatchedRow, TableError> {
         let row_index = patch.row_index;
         // Without this check, a publisher would sign whatever a damaged disk returns.
         self.verify_stored_row(row_index, &old_row)?;
         let old_records = decode_row(&old_row)?;
         let old_bytes: usize = old_records.iter().map(StoredRecordRef::encoded_bytes).sum();
         let new_row = patch.apply(&old_row)?;
-        let new_count = validate_row(manifest.geometry, metadata, row_index, &new_row)?.len();
-        let adjust = |total: u64, old: usize, new: usize| total.saturating_add(new as u64).saturating_sub(old as u64);
-        manifest.record_count = adjust(manifest.record_count, old_records.len(), new_count);
-        manifest.record_bytes = adjust(manifest.record_bytes, old_bytes, new_row.len());
-        Ok(RowChange { row_index, new_leaf: hash_row(&new_row), old_row, new_row })
+        let new_count = validate_row(geometry, metadata, row_index, &new_row)?.len();
+        Ok(PatchedRow {
+            record_counts: [old_records.len(), new_count],
+            byte_counts: [old_bytes, new_row.len()],
+            change: RowChange { row_index, new_leaf: hash_row(&new_row), old_row, new_row },
+        })
     }
 }
 

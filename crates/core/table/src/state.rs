@@ -42,23 +42,23 @@ impl TableState {
     }
 
     /// Validates `change` and computes the manifest of `version`. `read_row` returns a row of this state.
-    pub fn prepare_version<E: From<TableError>>(
+    pub fn prepare_version<E: From<TableError> + Send>(
         &self,
         version: u64,
         change: &TableChange,
-        read_row: impl FnMut(MatrixId, u32) -> Result<Vec<u8>, E>,
+        read_row: impl Fn(MatrixId, u32) -> Result<Vec<u8>, E> + Sync,
     ) -> Result<Transition, E> {
         self.prepare_successor(&self.manifest, version, change, read_row)
     }
 
     /// Like [`Self::prepare_version`], for the successor of `predecessor`. That is this state's own version unless the
     /// state is a draft, in which case the result is the first version of the draft's layout.
-    pub fn prepare_successor<E: From<TableError>>(
+    pub fn prepare_successor<E: From<TableError> + Send>(
         &self,
         predecessor: &Manifest,
         version: u64,
         change: &TableChange,
-        mut read_row: impl FnMut(MatrixId, u32) -> Result<Vec<u8>, E>,
+        read_row: impl Fn(MatrixId, u32) -> Result<Vec<u8>, E> + Sync,
     ) -> Result<Transition, E> {
         self.validate_successor(predecessor, version, change)?;
         let matrices = PerMatrix::try_from_fn(|matrix| {
@@ -82,11 +82,11 @@ impl TableState {
     }
 
     /// Checks that `record` follows `predecessor`, as in [`Self::prepare_successor`], and produces exactly its manifest.
-    pub fn verify_version<E: From<TableError>>(
+    pub fn verify_version<E: From<TableError> + Send>(
         &self,
         predecessor: &Manifest,
         record: &VersionRecord,
-        read_row: impl FnMut(MatrixId, u32) -> Result<Vec<u8>, E>,
+        read_row: impl Fn(MatrixId, u32) -> Result<Vec<u8>, E> + Sync,
     ) -> Result<Transition, E> {
         let expected = &*record.manifest;
         if expected.previous_hash != predecessor.compute_hash() {

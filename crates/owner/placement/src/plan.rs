@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::anyhow;
+use rayon::prelude::*;
 use tpir_table::{
     Blob, Directory, Geometry, MAX_ROW_COUNT, MAX_VALUE_BYTES, MatrixChange, MatrixSize, MetadataDiff, PROBE_COUNT,
     RECORD_HEADER_BYTES, RowPatch, StoredRecord, decode_row, find_record, validate_key,
@@ -22,6 +23,8 @@ const RETURN_MOVES_PER_REMAP: usize = 4;
 const RESERVE_STEP_BYTES: usize = 6 << 20;
 /// The same for a request that adds rows because it would otherwise widen rows of a fixed width.
 const MAX_FIXED_WIDTH_STEP_BYTES: usize = 32 << 20;
+/// Fewer keys or rows than twice this are read on the calling thread.
+const MIN_TASK_LENGTH: usize = 128;
 
 /// Returns a stored row by index.
 pub type RowReader<'a> = dyn Fn(u32) -> anyhow::Result<Vec<u8>> + Sync + 'a;
@@ -161,13 +164,15 @@ impl<'a> Plan<'a> {
         let directory = &self.planner.directory;
         let mut rebalancer = Rebalancer::new(self.layout.clone(), MAX_SATURATION);
         let (mut size, mut new_items, mut writes) = (self.size, Vec::new(), Vec::new());
-        for (key, record) in validate_edits(edits)? {
+        let create_items = |(key, record): (Vec<u8>, Option<StoredRecord>)| {
             let old_record = self.get_record(&key)?;
-            if old_record == record {
-                continue;
-            }
-            let [old_item, new_item] = [&old_record, &record]
+            let items = [&old_record, &record]
                 .map(|record| record.as_ref().map(|record| Item::from_record(directory.seed(), record.to_ref())));
+            Ok((old_record != record).then_some((key, record, items)))
+        };
+        let edits = Vec::from_iter(validate_edits(edits)?).into_par_iter().with_min_len(MIN_TASK_LENGTH);
+        let changes: Vec<_> = edits.map(create_items).collect::<Result<_, PlacementError>>()?;
+        for (key, record, [old_item, new_item]) in changes.into_iter().flatten() {
             let is_consistent = if old_item == new_item {
                 old_item.is_none_or(|item| rebalancer.rewrite_item(item).is_some())
             } else {
@@ -183,7 +188,7 @@ impl<'a> Plan<'a> {
             size.record_count = size.record_count + u64::from(new_item.is_some()) - u64::from(old_item.is_some());
             size.record_bytes = size.record_bytes + new_bytes - old_bytes;
             size.largest_record_bytes = size.largest_record_bytes.max(new_bytes as u32);
-            let is_stored = self.writes.get(&key).map_or(old_record.is_some(), |write| write.is_stored);
+            let is_stored = self.writes.get(&key).map_or(old_item.is_some(), |write| write.is_stored);
             writes.push((key, Write { is_stored, record }));
         }
         Ok(PreparedRequest { rebalancer: self.place_with_growth(&rebalancer, &new_items, size)?, size, writes })
@@ -353,19 +358,19 @@ impl<'a> Plan<'a> {
 
     /// Returns a write for each unedited record that `directory` maps to another row.
     fn list_moved_records(&self, directory: &Directory) -> Result<Vec<(Vec<u8>, Write)>, PlacementError> {
-        let mut writes = Vec::new();
-        for &row_index in &self.source_rows {
+        let list_row_writes = |&row_index: &u32| {
+            let is_moved =
+                |key: &[u8]| directory.locate_variable_time(key) != row_index && !self.writes.contains_key(key);
             self.inspect_row(row_index, |row| {
-                for record in decode_row(row)? {
-                    if directory.locate_variable_time(record.key) != row_index && !self.writes.contains_key(record.key)
-                    {
-                        writes.push((record.key.to_vec(), Write { is_stored: true, record: Some(record.to_record()) }));
-                    }
-                }
-                Ok(())
-            })?;
-        }
-        Ok(writes)
+                let records = decode_row(row)?.into_iter().filter(|record| is_moved(record.key));
+                let create_write =
+                    |record: StoredRecord| (record.key.clone(), Write { is_stored: true, record: Some(record) });
+                Ok(Vec::from_iter(records.map(|record| create_write(record.to_record()))))
+            })
+        };
+        let row_indices = Vec::from_iter(&self.source_rows).into_par_iter().with_min_len(MIN_TASK_LENGTH);
+        let writes: Vec<_> = row_indices.map(list_row_writes).collect::<Result<_, _>>()?;
+        Ok(writes.into_iter().flatten().collect())
     }
 
     fn inspect_row<T>(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
 use tpir_search::{
@@ -92,14 +92,14 @@ pub enum PlanError {
 impl<'a> RowCache<'a> {
     pub fn new(view: &'a View) -> Self {
         let readers = PerMatrix::from_fn(|matrix| -> Box<RowReader> {
-            let rows = Mutex::new(HashMap::<u32, Vec<u8>>::new());
+            let rows = RwLock::new(HashMap::<u32, Vec<u8>>::new());
             let max_row_count = MAX_CACHED_BYTES / view.get_manifest().matrices[matrix].geometry.row_bytes();
             Box::new(move |row_index| {
-                if let Some(row) = rows.lock().get(&row_index) {
+                if let Some(row) = rows.read().get(&row_index) {
                     return Ok(row.clone());
                 }
                 let row = view.read_row(matrix, row_index)?;
-                let mut rows = rows.lock();
+                let mut rows = rows.write();
                 if rows.len() < max_row_count {
                     rows.insert(row_index, row.clone());
                 }

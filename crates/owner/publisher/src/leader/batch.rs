@@ -290,11 +290,14 @@ impl<'a> BatchBuilder<'a> {
         let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
         let transition =
             table.store.with_state(|_, state| state.prepare_version(self.version, &change, read_row))??;
-        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
+        let manifest = transition.manifest.clone();
         let changed_rows = transition.matrices.values().flat_map(|matrix| &matrix.rows);
         let changed_bytes = changed_rows.map(|row| row.old_row.len().max(row.new_row.len())).sum();
-        table.prepare_commit(planners, transition).context("the planned version is inconsistent")?;
-        Ok((proposal, changed_bytes))
+        std::thread::scope(|scope| {
+            let encoding = scope.spawn(move || Proposal::new(manifest, &change));
+            table.prepare_commit(planners, transition).context("the planned version is inconsistent")?;
+            Ok((encoding.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?, changed_bytes))
+        })
     }
 
     /// A rejected request leaves the plan's records unchanged.
