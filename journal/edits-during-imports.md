@@ -42,8 +42,8 @@ These runs are of the 50,000 records, with a development build on four cores of 
 
 I expected a version to shrink with its number of titles. A sixteenth of the titles rewrote half as many bytes, because
 nearly every part changes the pair pages of common words. A fixed limit, which is what removing the exemption of small
-tables amounts to, thus multiplies an import's work and gains little. The limit is now inversely proportional to the
-table's size, down to 200 changed titles from 100,000 records.
+tables amounts to, thus multiplies an import's work and gains little. The limit then became inversely proportional to the
+table's size, down to 200 changed titles from 100,000 records. "Large parts again" below replaces that.
 Commit `e5826760` has the fixed limit.
 
 With the smaller parts, the p99 was still 3.2 to 3.7 s on a quiet host, in a cluster that earlier imports had left with an
@@ -84,9 +84,51 @@ The following runs preceded the change to automatic relayouts, and the builds sh
 At 500,000 records, the request of 10,000 titles was not acknowledged, presumably because it exceeds the limit on index
 rows, and that ended those runs.
 
+## Large parts again
+
+An import four times as slow is a regression, so I profiled it: 10,000 changed titles in 50,000 text records, with the
+workload of `measure.py` and all 17 processes on five cores that other work shared. Only the CPU times are comparable.
+The AVX-512 GFNI kernel ran, and stolen time was not recorded.
+
+| Build | Titles a part | Leader, CPU s | All nodes, CPU s | Import, s | p50; p99 of single edits, s | Load average |
+|---|---|---|---|---|---|---|
+| 0.3.1, release | About 3,300 | 41 | 73 | 17 | 2.78; 5.69 | 71 |
+| Trials, release | 400 | 330 | 692 | 219 | 0.19; 3.04 | 143 |
+| Trials, release | About 3,300 | 76, 62 | 134, 110 | 47, 37 | 0.62; 4.70 and 0.11; 3.48 | 214, 113 |
+| Trials, development | About 3,300 | 69, 71 | 124, 123 | 32, 30 | 0.11; 4.19 and 0.11; 3.60 | 70, 49 |
+| Trials and parallel rows, development | About 3,300 | 70 | 126 | 30 | 0.11; 3.62 | 56 |
+| The same with the new editor | 3,200 | 92 | 169 | 46 | 0.12; 3.89 | 81 |
+
+The cause is not one slow function. A part of any size rewrites the lists of all common words, and every node applies
+those rows: a mirror used 36 CPU-seconds with small parts and 5 with large ones. At 12 MB or more a part, 25 parts would also
+exceed the old import's duration in the pacer alone. No faster indexer can change either, so the parts must be large.
+Since a version's bytes grow with the fourth root of its titles, the limit is now 400 title changes times the fourth power of
+100,000 over the record count: 3,200 changed titles at 50,000 records, and 200 from 100,000 as before. That is meant to
+keep a version near 23 MB; I measured no size between the two. The editor again quadruples its other limits for such parts.
+
+What remained was to shorten the wait behind one large version. Its rows were read, decompressed and hashed on one thread,
+first by the leader and then by each mirror. That and placement's reads of old records are now parallel. By call-graph
+samples of the development builds, the sequencer's own thread spent 1.00 s instead of 2.78 s in `build_batch` during
+the import, which had three large versions. Their planning took 0.83 to 0.97 s instead of 1.10 to 1.35 s.
+
+I expected the p99 to fall too. On five cores it cannot: 17 processes apply each version at once, so the wait is their total CPU time
+over five. No idle host was available, so the last p99 on 16 idle cores is still 1.35 to 1.50 s, from before the parallel rows.
+I chose the import's duration over the last 0.4 s of that figure.
+
+The leader still uses more CPU time than 0.3.1. On few cores a trial exceeds 1 s and is repeated once or twice, and single
+edits get a version each instead of waiting together. Zstandard has about half of a trial. Level 9 would be four times as fast
+and 5% larger (`compression.md`), in rows that every search scans; I did not build that.
+
+## Counts of a retried revert
+
+A slow revert of 2,400 records reported "1198 reverted, 1202 already as before". A page's parts shared one timeout of 20 s. The
+editor repeated the page after the 504, and the new plan found the applied parts unchanged. A change of leader has the same
+effect, so a timeout for each part, which they now have, is not enough. The editor now sends the version at which it began, and the history shows what this revert
+has restored since. It is a header because a publisher of 0.3.1 rejects an unknown field.
+
 ## Left as it is
 
-The target is missed for one large request, for the 0.3.1 editor, and narrowly for additions and deletions at 50,000
+The target is missed for one large request, and by the last measurement on idle cores for imports of titles at 50,000
 records. What remains is the second plan and the application of one version by every node, both in proportion to its
 bytes. The second plan could reuse the trial's rows, and a lower compression level for rewritten lists would shorten
 trials. A relayout's switch still pauses edits while it applies its tail. A restore uses the import's parts, and was not

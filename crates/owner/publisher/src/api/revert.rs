@@ -144,7 +144,7 @@ async fn apply_page(
     let max_part_length = if is_deferred { MAX_OPERATION_COUNT } else { MAX_OPERATION_COUNT.min(change_count / 2) };
     let mut parts = Vec::from_iter(operations.chunks(max_part_length));
     // The parts are queued together, so that the page waits behind other bulk requests only once. They are awaited
-    // in turn, so that each has the whole timeout: a repeated page would count the applied parts as unchanged.
+    // in turn, so that each has the whole timeout.
     let prepare_part =
         |part: &[Operation]| prepare_request(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone());
     while !parts.is_empty() {
