@@ -106,6 +106,30 @@ compares only titles that have a rival number.
 every script's digits, mixed fractions and more negations were added to the closed lists. The development and tuning scores stayed at 76 and 150.
 F741 and F743 are open again.
 
+## Connectors (F741)
+
+The cause was that a dash between a word and a number belonged to the number alone. `-200` after one drug equalled `-200` after any other, and
+differed from `200` after the same drug. A range mark belonged to nothing, so `6个月~2岁` was exact for "2岁6个月". `connectors.rs` ties both to the word before them.
+
+- **The flag:** a typed connector is exact only after the same word. This needs no reading of the dash.
+- **The order:** `布洛芬-200mg` with "布洛芬伪麻黄碱-200mg" and `保存-70度` with "保存温度-70度" have the same shape and need opposite orders. Only the unit
+  differs, so the closed list of units now says which are doses. A dose's hyphen only breaks ties, on either side. A test tries all eight placements.
+- In a script with spaces, the joined dash of a title ends a name, so "Paracetamol-500" no longer follows "Paracetamol and codeine 500".
+
+| Option | Why not |
+|---|---|
+| Drop the dash before a dose, as 2dfb180 did | `华法林-1mg` would be exact for "华法林1mg". |
+| Ignore every dash after another word, without units | `保存-70度` would list "保存70度" before "保存温度-70度". |
+| Let a dose with the typed hyphen after the same word always lead | `布洛芬-200mg` would list "复方布洛芬-200mg" first, as exact. |
+| List the temperatures and scores, as 2dfb180 did | That list has no end, and a missing entry erases a minus. A missing dose unit only keeps one. |
+
+None of these was built; each fails on the case beside it. Two costs remain. `华法林-1mg`, meant as a decrease, can list a shorter "华法林1mg" first, as approximate.
+In a script without spaces, a title's dash before a number that is no dose is still a minus, so `布洛芬6岁` lists "布洛芬伪麻黄碱6岁", which has
+every token, before "布洛芬-6岁".
+
+No token's text changed, so no list changed, and the index revision stays. A keyword's stored piece now keeps the word before its connector.
+Development, tuning and held-out scores are equal before and after: 76, 150 and 206 on the guides, and 60, 107 and 173 among 2M records.
+
 ## Old test → new test
 
 Paths are in `crates/core/search/tests`. A test that is not listed is unchanged. "Flag" means that the term and the expected first hit are
@@ -122,7 +146,7 @@ unchanged, and that the test now requires `is_approximate`.
 | `number_after_zero_in_a_list_is_no_decimal` | Same name: exact only with the same separator. `day 3` no longer competes with "3 doses" for `0,3,7` without spaces |
 | `hyphen_after_a_name_that_ends_like_a_score_is_no_minus` | `dash_between_a_name_and_a_number_is_a_sign_that_must_be_typed`: **the order changed**, as above |
 | `hyphen_of_a_name_or_a_range_is_no_sign` | That test for `白介素` and `6个月`, and `range_or_list_in_another_notation_is_first_and_approximate`. The Hebrew rival lost its dash, with which both titles are exact |
-| `typed_dash_does_not_prefer_a_title_with_other_words` | Same name: flag. **The order of the Chinese case changed** |
+| `typed_dash_does_not_prefer_a_title_with_other_words` | Same name: flag |
 | `article_or_conjunction_before_rh_is_no_blood_group` | Same name: flag. **"a rhesus negative mother" requires both titles and the flag, not an order** |
 | literal_matches: `DIFFERENT_TITLES` | Split into it and `RESPELLED_TITLES`: flag. The rival of `heparin 5500` is `5.50`, since `5,500` and `5.500` now tie, and the title of one `b6 100` case is `B 6, 100`, since `6 100` is one token |
 | `other_notation_is_an_exact_match` | `other_notation_is_exact_only_after_a_listed_normalisation`: flag for codes |

@@ -9,4 +9,4 @@
 - **Cost:** `base excess - 5` prefers the title with -5 only among equal titles.
 - **Test:** `crates/core/search/tests/notation.rs`.
 
-The guess behind this fix is gone. The [closed rule](../search-tokens.md#what-the-rule-costs) orders some of these cases differently.
+The guess behind this fix is gone. The closed rule brought the bug back, and [connectors](../search-tokens.md#connectors-f741) fixed it again.

@@ -17,6 +17,10 @@ pub(crate) struct Coverage {
     pub substituted_words: u16,
     /// The title or a keyword has the word only as a qualifier of another word.
     pub misplaced_words: u16,
+    /// The title has the number after the typed word, but only with a hyphen that was not typed: "COVID-19".
+    pub hyphenated_words: u16,
+    /// The title has the number as typed, after the typed word. No other number precedes one of `hyphenated_words`.
+    pub adjacent_words: u16,
     /// The stop words and detached signs of the term that have a meaning in the title, as "im" has in "Adrenaline IM".
     pub designation_count: u8,
     /// Whether the title has some word only joined, split, respelled or misplaced.
@@ -44,8 +48,9 @@ impl Coverage {
     /// keywords have as typed those that `other` only approximates. The relation has no cycle.
     pub fn precedes(&self, other: &Self) -> bool {
         let has_substituted = other.substituted_words != 0 && contains_all(self.entry_words, other.substituted_words);
-        let has_resembled =
-            other.resembled_words != 0 && contains_all(self.whole_words, other.whole_words | other.resembled_words);
+        let has_resembled = other.resembled_words != 0
+            && contains_all(self.whole_words, other.whole_words | other.resembled_words)
+            && contains_all(self.adjacent_words, other.hyphenated_words);
         let has_designation =
             self.designation_count > other.designation_count && contains_all(self.whole_words, other.literal_words);
         let has_misplaced = self.misplaced_words != other.misplaced_words

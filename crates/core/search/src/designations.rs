@@ -1,5 +1,6 @@
 //! Typed stop words and detached signs. Most mean nothing, so they only move up a title that has them in the same place.
 
+use crate::connectors::{follow_same_word, has_dose_hyphen};
 use crate::query::MAX_COMPARED_TOKEN_COUNT;
 use crate::text::is_stop_word;
 use crate::token::{Token, parse_sign_word};
@@ -40,7 +41,10 @@ pub(crate) fn count_designations(typed: &[Token], title: &[Token]) -> u8 {
 
 /// A dash that joins a number to a word may be a hyphen, whereas one after a space is a minus sign.
 fn has_same_dash(token: &Token, other: &Token) -> bool {
-    token.text == other.text && token.has_same_signs(other) && token.follows_hyphen == other.follows_hyphen
+    token.text == other.text
+        && token.has_same_signs(other)
+        && token.follows_hyphen == other.follows_hyphen
+        && (!token.follows_hyphen || (follow_same_word(token, other) && !has_dose_hyphen(token)))
 }
 
 /// Returns whether `title` has a stop word as an acronym, or as a capital letter beside the same word: "hepatitis a".

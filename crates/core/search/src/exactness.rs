@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use crate::connectors::has_other_connected_word;
 use crate::inner_words::{list_inner_words, starts_syllable, strip_article};
 use crate::matching::{are_equal, differ_in_adjective_suffix};
 use crate::query::MAX_COMPARED_TOKEN_COUNT;
@@ -43,11 +44,12 @@ pub(crate) fn is_exact_match(typed: &[Token], texts: &[&str]) -> bool {
     (0..typed.len()).all(|index| texts.iter().any(|tokens| has_token(index, tokens)))
 }
 
-/// Compares the signs, symbols, units, negations, neighbouring numbers and qualified words.
+/// Compares the signs, symbols, units, negations, neighbouring numbers, and connected and qualified words.
 fn has_same_context(token: &Token, other: &Token) -> bool {
     let has_other_context = if token.is_number() {
         token.detached_sign != other.detached_sign
             || token.has_other_sequence(other)
+            || has_other_connected_word(token, other)
             || (!token.unit.is_empty() && token.unit != other.unit)
     } else {
         token.detached_sign.is_some() && token.detached_sign != other.detached_sign

@@ -8,6 +8,7 @@
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
 mod boundaries;
+mod connectors;
 mod coverage;
 mod designations;
 mod editor_scopes;

@@ -1,5 +1,6 @@
 //! How closely one token of a record matches one typed token. It orders the hits; [`crate::exactness`] sets their flag.
 
+use crate::connectors::{differ_at_most_in_dose_hyphen, follow_same_word, has_name_hyphen, is_misplaced};
 use crate::inner_words::{can_be_inner_word, has_inner_word, list_inner_words, strip_article};
 use crate::notation::{continues_number, is_digit, join_digit_groups};
 use crate::query::{INNER_QUALITY, KNOWN_WORD_FACTOR, PREFIX_QUALITY, QueryWord, get_correction_quality};
@@ -11,6 +12,9 @@ pub(crate) const STEM_QUALITY: f32 = 0.95;
 
 /// The quality of a match with a word of the opposite sign, or with another number.
 const MISMATCH_QUALITY: f32 = 0.3;
+
+/// Reduces the quality of a number whose hyphen is not as typed, so that the hyphen decides between equal titles.
+const HYPHEN_FACTOR: f32 = 0.99;
 
 /// How literally a record has a word of the term.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,16 +34,25 @@ pub(crate) enum Grade {
     Whole,
 }
 
-/// Returns whether the `typed` tokens are those of `title`, in order and with their signs.
+/// Returns whether the `typed` tokens are those of `title`, in order and with their signs. The hyphen of a dose is no sign here.
 pub(crate) fn are_equal(typed: &[Token], title: &[Token]) -> bool {
-    let is_equal = |(token, other): (&Token, &Token)| token.text == other.text && token.has_same_signs(other);
+    let is_equal = |(token, other): (&Token, &Token)| token.text == other.text && have_equivalent_signs(token, other);
     typed.len() == title.len() && typed.iter().zip(title).all(is_equal)
+}
+
+fn have_equivalent_signs(token: &Token, other: &Token) -> bool {
+    token.has_same_signs(other) || differ_at_most_in_dose_hyphen(token, other)
+}
+
+/// Returns whether `other` is the typed number after the same word, but with the hyphen of a name: "COVID-19" for `covid 19`.
+pub(crate) fn adds_name_hyphen(token: &Token, other: &Token) -> bool {
+    has_name_hyphen(other) && token.leading_sign.is_none() && token.text == other.text && follow_same_word(token, other)
 }
 
 /// Returns the best grade that the signs and units of the typed `token` and of `other` allow.
 pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
     let sign_grade = match (token.get_sign(), other.get_sign()) {
-        _ if token.has_same_signs(other) => Grade::Whole,
+        _ if have_equivalent_signs(token, other) => Grade::Whole,
         _ if token.symbols != other.symbols && !token.symbols.is_empty() && !other.symbols.is_empty() => {
             Grade::Contradicted
         }
@@ -108,7 +121,9 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     let (quality, grade) = if token.text == other.text {
         match token.has_other_sequence(other) {
             _ if token.fraction != other.fraction => (PREFIX_QUALITY, Grade::Approximate),
-            false if token.label.conflicts_with(&other.label) => (PREFIX_QUALITY, Grade::Misplaced),
+            false if token.label.conflicts_with(&other.label) || is_misplaced(token, other) => {
+                (PREFIX_QUALITY, Grade::Misplaced)
+            }
             false => (1.0, Grade::Whole),
             true => (PREFIX_QUALITY, if token.continues_numbers { Grade::Approximate } else { Grade::Respelled }),
         }
@@ -132,7 +147,12 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     match grade_signs(token, other) {
         _ if quality == 0.0 => (0.0, Grade::Approximate),
         Grade::Contradicted => (quality * MISMATCH_QUALITY, Grade::Contradicted),
+        Grade::Whole if differ_at_most_in_dose_hyphen(token, other) => {
+            let is_as_typed = token.has_same_signs(other) && follow_same_word(token, other);
+            (if is_as_typed { quality } else { quality * HYPHEN_FACTOR }, grade)
+        }
         Grade::Whole => (quality, grade),
+        Grade::Respelled if adds_name_hyphen(token, other) => (quality * HYPHEN_FACTOR, grade.min(Grade::Respelled)),
         sign_grade => (quality * 0.9, grade.min(sign_grade)),
     }
 }

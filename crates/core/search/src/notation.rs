@@ -19,6 +19,13 @@ const UNITS: [&str; 22] = [
     "мкг", "мл", "مل", "ملغ",
 ];
 
+/// The symbols of [`UNITS`] that measure no dose. A difference in them is often negative.
+const NON_DOSE_UNITS: [&str; 4] = ["kg", "km", "kms", "mmol"];
+
+/// The Chinese and Japanese names of dose units, tablets and drops. Each character is a token, so they are no [`UNITS`].
+const IDEOGRAPHIC_DOSE_UNITS: [&str; 11] =
+    ["克", "单位", "単位", "單位", "微克", "毫克", "毫升", "滴", "片", "粒", "錠"];
+
 const ROMAN_UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
 
 /// Larger Roman numerals are mostly words and units: "mix", "ml", "cd".
@@ -93,6 +100,13 @@ fn normalize_character(character: char) -> Option<char> {
 /// Returns the usual symbol of the unit that the folded `word` is.
 pub(crate) fn parse_unit(word: &str) -> Option<&'static str> {
     if matches!(word, "ug" | "μg") { Some("mcg") } else { UNITS.into_iter().find(|&unit| unit == word) }
+}
+
+/// Returns whether a number is a dose, from its `unit` and the text `following` it.
+pub(crate) fn is_dose(unit: &str, following: &str) -> bool {
+    let symbol = unit.split('/').next().and_then(parse_unit);
+    symbol.is_some_and(|symbol| !NON_DOSE_UNITS.contains(&symbol))
+        || IDEOGRAPHIC_DOSE_UNITS.iter().any(|name| following.trim_start().starts_with(name))
 }
 
 /// Returns whether `text` starts with exactly three digits, which can be a group of thousands.

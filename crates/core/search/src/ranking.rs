@@ -1,10 +1,13 @@
 //! Scoring of the fetched records against the query.
 
+use crate::connectors::follow_same_word;
 use crate::coverage::Coverage;
 use crate::designations::count_designations;
 use crate::inner_words::{has_inner_word, strip_article};
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
-use crate::matching::{Grade, STEM_QUALITY, are_equal, compare_tokens, grade_signs, have_same_digits};
+use crate::matching::{
+    Grade, STEM_QUALITY, adds_name_hyphen, are_equal, compare_tokens, grade_signs, have_same_digits,
+};
 use crate::notation::continues_number;
 use crate::query::{ListChoice, MAX_WORD_COUNT, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
@@ -100,6 +103,10 @@ struct WordMatch {
     is_abbreviation: bool,
     /// Whether the title has the word joined or split.
     is_joined: bool,
+    /// Whether [`adds_name_hyphen`] holds for a token of the title.
+    is_hyphenated: bool,
+    /// Whether the title has the number as typed, after the same word.
+    is_adjacent: bool,
 }
 
 impl WordMatch {
@@ -228,9 +235,12 @@ impl Matcher<'_> {
     fn match_title_words(&mut self) {
         for (query_index, word) in self.query.words.iter().enumerate() {
             for title_index in 0..self.title_words.len() {
-                let (quality, grade) =
-                    compare_tokens(word, self.title_tokens[title_index], &self.title_stems[title_index]);
+                let other = self.title_tokens[title_index];
+                let (quality, grade) = compare_tokens(word, other, &self.title_stems[title_index]);
                 self.record_match(query_index, title_index, quality, grade);
+                let word_match = &mut self.query_matches[query_index];
+                word_match.is_hyphenated |= grade == Grade::Respelled && adds_name_hyphen(&word.token, other);
+                word_match.is_adjacent |= grade == Grade::Whole && follow_same_word(&word.token, other);
             }
             for title_index in find_expansion(&word.token.text, self.title_words, 0).into_iter().flatten() {
                 self.record_match(query_index, title_index, INITIALS_QUALITY, Grade::Approximate);
@@ -390,6 +400,8 @@ impl Matcher<'_> {
             resembled_words: similar_words & !whole_words,
             literal_words,
             misplaced_words: self.collect_words(|_, word_match| word_match.grade == Grade::Misplaced),
+            hyphenated_words: self.collect_words(|_, word_match| word_match.is_hyphenated) & !whole_words,
+            adjacent_words: self.collect_words(|_, word_match| word_match.is_adjacent),
             substituted_words: (similar_words | text_words) & !literal_words,
         }
     }

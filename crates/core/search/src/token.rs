@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::boundaries::{is_hyphenated, is_unspaced_script, list_word_spans};
 use crate::labels::{Label, LabelKey};
 use crate::notation::{
-    format_roman_numeral, is_digit, is_symbol, join_digit_groups, normalize_characters, normalize_decimal,
+    format_roman_numeral, is_digit, is_dose, is_symbol, join_digit_groups, normalize_characters, normalize_decimal,
     parse_roman_numeral, parse_unit,
 };
 use crate::text::{fold_word, is_single_character_word, is_stop_word, split_words};
@@ -26,6 +26,12 @@ const NEGATIONS: [&str; 46] = [
 /// An elided word of up to this many bytes counts as a stop word: the "dell" of "dell'ictus".
 const MAX_ELIDED_STOP_WORD_BYTES: usize = 4;
 
+/// These can end a name before its hyphen: "(Zoloft)-25 mg".
+const CLOSING_BRACKETS: [char; 6] = [')', ']', '”', '》', '」', '】'];
+
+/// The tilde, the wave dash and the long dashes.
+const RANGE_MARKS: [&str; 4] = ["~", "\u{301C}", "\u{2014}", "\u{2015}"];
+
 #[derive(Clone, Default)]
 pub(crate) struct Token {
     /// The folded word without its sign. It keeps the separators between digits: `2.5`, `4/6/8`, `e11.9`.
@@ -36,8 +42,14 @@ pub(crate) struct Token {
     pub signed_span: Range<usize>,
     /// The `+`, `-`, `±` or comparison that is attached before a number.
     pub leading_sign: Option<char>,
-    /// Whether `leading_sign` also joins it to a word, so that it may be a hyphen: "Type-2". It orders hits only.
+    /// Whether `leading_sign` also joins it to a word, so that it may be a hyphen: "Type-2". See [`crate::connectors`].
     pub follows_hyphen: bool,
+    /// Whether this number follows a range mark, in a text with an earlier number: "6个月~2岁".
+    pub ends_range: bool,
+    /// The result of [`spell_name`] for the tokens before this number, up to the last that is no stop word.
+    pub previous_word: String,
+    /// The result of [`is_dose`] for a number.
+    pub is_dose: bool,
     /// The `+`, `-` and `±` that are attached after it.
     pub trailing_sign: String,
     /// A `+` or `-` that a space separates from it: before a number, or else after a word. It may be punctuation.
@@ -93,8 +105,12 @@ impl Token {
 
     /// `self` is the typed token. A word that was typed without symbols may have any.
     pub fn has_same_signs(&self, other: &Self) -> bool {
-        self.leading_sign == other.leading_sign
-            && self.trailing_sign == other.trailing_sign
+        self.leading_sign == other.leading_sign && self.has_same_trailing_signs(other)
+    }
+
+    /// Like [`Self::has_same_signs`], without `leading_sign`.
+    pub fn has_same_trailing_signs(&self, other: &Self) -> bool {
+        self.trailing_sign == other.trailing_sign
             && (self.symbols == other.symbols || self.symbols.is_empty() && !self.is_number())
     }
 
@@ -167,8 +183,15 @@ pub(crate) fn split_normalized_tokens(text: &str) -> Vec<Token> {
             link_tokens(text, previous, &mut token);
         }
         if token.is_number() {
-            let previous = tokens.iter().rfind(|previous| !previous.is_stop_word);
-            token.previous_number = previous.filter(|previous| previous.is_number()).map(|number| number.text.clone());
+            if let Some(index) = tokens.iter().rposition(|previous| !previous.is_stop_word) {
+                token.previous_number = tokens[index].is_number().then(|| tokens[index].text.clone());
+                // Each piece of the keywords is a line, and the line before it can be of another keyword.
+                let starts_line =
+                    index > 0 && text[tokens[index - 1].span.end..tokens[index].span.start].contains('\n');
+                token.previous_word = spell_name(&tokens[if starts_line { index } else { 0 }..=index]);
+            }
+            token.ends_range = RANGE_MARKS.contains(&text[previous_end..token.signed_span.start].trim())
+                && tokens.iter().rev().any(Token::is_number);
         }
         let starts_clause = text[previous_end..token.signed_span.start].contains(['.', ',', ';', ':', '?', '!', '\n']);
         token.is_negated = is_negated && !starts_clause;
@@ -188,6 +211,7 @@ pub(crate) fn split_normalized_tokens(text: &str) -> Vec<Token> {
         }
         if tokens[index].is_number() {
             tokens[index].unit = read_unit(text, &tokens[index..]);
+            tokens[index].is_dose = is_dose(&tokens[index].unit, &text[tokens[index].span.end..]);
         } else {
             let next_tokens = || tokens[index + 1..].iter().take(2);
             let named_sign = next_tokens().find_map(|next| parse_sign_word(&next.text));
@@ -226,7 +250,9 @@ fn create_token(text: &str, span: Range<usize>, previous_end: usize) -> Token {
         let (sign, offset) = find_leading_sign(preceding).unzip();
         token.text = normalize_decimal(token.text);
         token.leading_sign = sign;
-        token.follows_hyphen = sign == Some('-') && is_hyphenated(text, &token.span);
+        let ends_with_word = |name: &str| name.trim_end_matches(CLOSING_BRACKETS).ends_with(char::is_alphabetic);
+        token.follows_hyphen =
+            sign == Some('-') && text[..token.span.start].strip_suffix('-').is_some_and(ends_with_word);
         token.signed_span.start = offset.map_or(token.span.start, |offset| previous_end + offset);
         token.detached_sign = preceding.trim_end().chars().next_back().filter(|&last| sign.is_none() && is_sign(last));
     }

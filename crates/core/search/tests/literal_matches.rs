@@ -280,6 +280,18 @@ fn keywords_keep_their_signs_numbers_and_beginnings_at_any_position() {
 }
 
 #[test]
+fn keyword_keeps_the_word_before_its_dash_at_any_position() {
+    for earlier_keywords in [String::new(), "brand ".repeat(20), "药".repeat(30)] {
+        for keyword in ["COVID-19", "白介素-6"] {
+            let records = [create_keyword_record("guide", "Guide", &[&earlier_keywords, keyword])];
+            assert_first_hit(&records, keyword, "guide", false);
+        }
+        let records = [create_keyword_record("guide", "Covid", &[&earlier_keywords, "ward-19"])];
+        assert_first_hit(&records, "covid-19", "guide", true);
+    }
+}
+
+#[test]
 fn keyword_with_the_same_digit_groups_is_first() {
     let records =
         [create_keyword_record("other", "Coreg", &["25 mg"]), create_keyword_record("same", "Coreg", &["3,125 mg"])];

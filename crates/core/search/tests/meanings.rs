@@ -97,19 +97,77 @@ fn dash_after_a_space_and_dash_after_a_word_each_prefer_their_own_title() {
     }
 }
 
-/// These are known issues. A dash before a number is a sign, and a letter before "rhesus" has two readings.
+#[test]
+fn hyphen_before_a_dose_does_not_prefer_a_combination_drug() {
+    for (drug, combinations, doses) in [
+        ("布洛芬", ["布洛芬伪麻黄碱", "复方布洛芬"], ["200mg", "2片", "200毫克"]),
+        ("イブプロフェン", ["イブプロフェン配合錠", "複合イブプロフェン"], ["200mg", "2錠", "100mg/5mL"]),
+        ("Paracetamol", ["Paracetamol and codeine", "Codeine and paracetamol"], ["500 mg", "500mg", "0.5 g"]),
+        ("Ибупрофен", ["Ибупрофен и кодеин", "Кодеин и ибупрофен"], ["200 мг", "200мг", "5 мл"]),
+        ("Losartan (Cozaar)", ["Losartan (Cozaar) with thiazide", "Thiazide with losartan (Cozaar)"], ["50 mg"; 3]),
+    ] {
+        for (combination, dose) in combinations.into_iter().flat_map(|name| doses.map(|dose| (name, dose))) {
+            for hyphen_bits in 0..8 {
+                let [typed, own, other] = [1, 2, 4].map(|bit| if hyphen_bits & bit == 0 { " " } else { "-" });
+                let (title, rival) = ([drug, own, dose].concat(), [combination, other, dose].concat());
+                assert_first_hits(&[&rival, &title], &[(&[drug, typed, dose].concat(), &title, typed != own)]);
+            }
+        }
+    }
+}
+
+#[test]
+fn number_that_a_dash_or_range_mark_ties_to_another_word_is_neither_first_nor_exact() {
+    for (term, title, rival) in [
+        ("布洛芬-200mg", "布洛芬200mg", "布洛芬伪麻黄碱-200mg"),
+        ("布洛芬 -200mg", "布洛芬200mg", "布洛芬伪麻黄碱-200mg"),
+        ("布洛芬-200mg", "布洛芬片200mg", "布洛芬伪麻黄碱-200mg"),
+        ("insulin-2 IU", "Insulin 2 IU at bedtime", "Insulin correction -2 IU"),
+        ("paracetamol-500", "Paracetamol 500 tablets for adults", "Paracetamol and codeine-500"),
+        ("type-2 diabetes", "Type 2 diabetes in older adults", "Diabetes type and SGLT-2"),
+        ("布洛芬 6个月~2岁", "布洛芬 6个月-2岁", "布洛芬 2岁6个月以上 注意事项"),
+        ("布洛芬 6个月～2岁", "布洛芬 6个月-2岁 用法用量和注意事项", "布洛芬 2岁6个月"),
+        ("布洛芬 6个月〜2岁", "布洛芬 6个月-2岁 用法用量和注意事项", "布洛芬 2岁6个月"),
+        ("布洛芬 6个月—2岁", "布洛芬 6个月-2岁 用法用量和注意事项", "布洛芬 2岁6个月"),
+        ("布洛芬 6个月-2岁", "布洛芬 6个月~2岁 用法用量和注意事项", "布洛芬 2岁6个月"),
+        ("ibuprofen 6 months ~ 2 years", "Ibuprofen 6 months-2 years: doses", "Ibuprofen 2 years 6 months"),
+    ] {
+        assert_first_hits(&[rival, title], &[(term, title, true)]);
+        assert_first_hits(&[rival], &[(term, rival, true)]);
+    }
+}
+
+#[test]
+fn hyphenated_name_follows_only_a_title_with_the_number_after_the_same_word() {
+    for (term, title, rival, is_approximate) in [
+        ("paracetamol 500", "Paracetamol-500", "Paracetamol and codeine 500", true),
+        ("covid 19 vaccine", "COVID-19 vaccine", "Covid vaccine under age 19", true),
+        ("freezer 70", "Freezer 70 C, full instructions", "Freezer-70", false),
+    ] {
+        assert_first_hits(&[rival, title], &[(term, title, is_approximate)]);
+    }
+}
+
+#[test]
+fn dash_that_can_be_a_minus_sign_prefers_the_negative_number_after_another_word() {
+    for (term, title, rival, is_approximate) in [
+        ("保存-70度", "保存温度-70度 使用说明", "保存70度", true),
+        ("保存 -70度", "保存温度-70度 使用说明", "保存70度", false),
+        ("保存70度", "保存温度70度 使用说明", "保存-70度", false),
+        ("碱剩余-5mmol/L", "碱剩余值-5mmol/L 的处理", "碱剩余5mmol/L", true),
+        ("freezer-70 C", "Freezer temperature -70 C", "Freezer 70 C", true),
+        ("华法林-1mg", "华法林-1mg 调整剂量的方法", "华法林+1mg", false),
+        ("华法林 -1mg", "华法林-1mg 调整剂量的方法", "华法林1mg", false),
+        ("华法林-1mg", "华法林-1mg 用法", "华法林1mg 用法", false),
+        ("华法林1mg", "华法林1mg 用法", "华法林-1mg 用法", false),
+    ] {
+        assert_first_hits(&[rival, title], &[(term, title, is_approximate)]);
+    }
+}
+
+/// This is a known issue. A letter before "rhesus" has two readings.
 #[test]
 fn title_with_every_typed_token_precedes_the_intended_one() {
-    for (term, intended, first, is_approximate) in [
-        ("布洛芬-200mg", "布洛芬200mg", "布洛芬伪麻黄碱-200mg", false),
-        ("布洛芬 6个月~2岁", "布洛芬 6个月-2岁", "布洛芬 2岁6个月以上 注意事项", false),
-        (
-            "I am a rhesus negative mother",
-            "Rhesus negative mother: anti-D injections",
-            "Mother with blood group A rhesus negative",
-            true,
-        ),
-    ] {
-        assert_first_hits(&[intended, first], &[(term, first, is_approximate)]);
-    }
+    let titles = ["Rhesus negative mother: anti-D injections", "Mother with blood group A rhesus negative"];
+    assert_first_hits(&titles, &[("I am a rhesus negative mother", titles[1], true)]);
 }

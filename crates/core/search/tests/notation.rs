@@ -445,13 +445,10 @@ fn typed_dash_does_not_prefer_a_title_with_other_words() {
         ("ibuprofen dose - 6 years", ["Ibuprofen dose from 6 years", "Ibuprofen dose 3 months - 6 years"]),
         ("paracetamol -500 mg", ["Paracetamol 500 mg", "Paracetamol and codeine - 500 mg"]),
         ("aspirin - 12 years", ["Aspirin 12+ years", "Aspirin poisoning in children of 12 years"]),
+        ("布洛芬-200mg", ["布洛芬200mg", "布洛芬伪麻黄碱-200mg"]),
     ] {
         assert_first_hits(&titles, &[(term, titles[0], true)]);
     }
-    // An attached dash is a sign, and the title that has it is exact.
-    let titles = ["布洛芬200mg", "布洛芬伪麻黄碱-200mg"];
-    assert_first_hits(&titles, &[("布洛芬200mg", titles[0], false), ("布洛芬-200mg", titles[1], false)]);
-    assert_first_hits(&titles[..1], &[("布洛芬-200mg", titles[0], true)]);
 }
 
 #[test]

@@ -74,6 +74,8 @@ fn depends_on_previous(normalized: &str, previous: &Token, token: &Token) -> boo
         || token.is_negated
         || token.unelided_text.is_some()
         || token.continues_numbers
+        || token.follows_hyphen
+        || token.ends_range
         || is_denominator
         || !previous.unit.is_empty()
         || previous.named_sign.is_some()
