@@ -1,66 +1,76 @@
-// Measures the Node.js client, and first visits to the page over emulated links, against a running local cluster.
-// Usage: npm run measure -- CLIENT_CONFIG KEY TERM [VISIT_COUNT]. TPIR names the executable that serves the page.
+// Measures visits to the page in Chromium over emulated links, against a running local cluster with a relay.
+// TPIR names the executable, and TPIR_WEB_ASSETS another build of the page.
 
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
-import type { Browser, Page } from "puppeteer-core";
-import { stringify } from "smol-toml";
+import { parseArgs } from "node:util";
 import { createClient, loadConfig } from "tpir-client/node";
 import { launchBrowser } from "../test/support/browser.js";
-import { servePage } from "../test/support/cluster.js";
-import { EmulatedLink, type LinkProfile } from "./emulated-link.js";
+import { throttleProcessGroup } from "./measure/cpu-throttle.js";
+import { EmulatedLink, type LinkProfile } from "./measure/emulated-link.js";
+import { startOrigin } from "./measure/origin.js";
+import { type Sample, SCENARIOS } from "./measure/scenarios.js";
 
+const USAGE = "usage: npm run measure -- CLIENT_CONFIG KEY TERM [VISIT_COUNT] [--json] [--profile NAME]...";
 const NODE_LOOKUP_COUNT = 100;
-const TYPING_MS = 4000;
-const CHOOSING_MS = 4000;
-const PROFILES: LinkProfile[] = [
-  { megabitsPerSecond: 1.6, roundTripMs: 150 },
-  { megabitsPerSecond: 12, roundTripMs: 50 },
-];
 
-type Sample = Record<string, number>;
-type Scenario = (page: Page, url: string, link: EmulatedLink) => Promise<Sample>;
+type Profile = LinkProfile & { cpuSlowdown: number };
+type Summary = Record<string, { p50: number; p95: number }>;
 
-const [configFile = "", key = "", term = "", visitCount = "20"] = process.argv.slice(2);
-if (!term) throw new Error("usage: npm run measure -- CLIENT_CONFIG KEY TERM [VISIT_COUNT]");
+const SLOW_4G: Profile = {
+  downMegabitsPerSecond: 1.6,
+  upMegabitsPerSecond: 0.75,
+  roundTripMs: 150,
+  lossRate: 0,
+  cpuSlowdown: 1,
+};
+const PROFILES: Record<string, Profile> = {
+  "slow-4g": SLOW_4G,
+  "fast-4g": { ...SLOW_4G, downMegabitsPerSecond: 12, upMegabitsPerSecond: 5, roundTripMs: 50 },
+  "slow-4g-slow-cpu": { ...SLOW_4G, cpuSlowdown: 4 },
+  "slow-4g-lossy": { ...SLOW_4G, lossRate: 0.01 },
+};
 
-const SCENARIOS: Scenario[] = [
-  async (page, url, link) => ({
-    "cold lookup, ms": await timeSubmissionAtLoad(page, url, link, "#key-form", key),
-    "cold lookup, KB": link.countBytes() / 1000,
-  }),
-  async (page, url, link) => ({
-    "cold search, ms": await timeSubmissionAtLoad(page, url, link, "#search-form", term),
-  }),
-  async (page, url, link) => {
-    await page.goto(url);
-    await sleep(TYPING_MS);
-    await page.$eval("#term", (input, value) => Object.assign(input, { value }) && undefined, term);
-    const searchMs = await timeClick(page, "#search-form button");
-    await sleep(CHOOSING_MS);
-    return {
-      "visit: submit to results, ms": searchMs,
-      "visit: tap to guide, ms": await timeClick(page, "#hits button"),
-      "visit, KB": link.countBytes() / 1000,
-    };
-  },
-];
+const { values: options, positionals } = parseArgs({
+  options: { json: { type: "boolean" }, profile: { type: "string", multiple: true } },
+  allowPositionals: true,
+});
+const [configFile = "", key = "", term = "", visitCount = "7"] = positionals;
+if (!term || !/^[1-9]\d*$/.test(visitCount)) throw new Error(USAGE);
+const profiles = (options.profile ?? Object.keys(PROFILES)).map((name) => {
+  const profile = PROFILES[name];
+  if (!profile) throw new Error(`--profile must be one of ${Object.keys(PROFILES).join(", ")}, got ${name}`);
+  return { name, profile };
+});
 
-await measureNodeClient();
-const chromium = await launchBrowser("chromium", { acceptsTestCertificate: true });
-try {
-  for (const profile of PROFILES) await measurePage(chromium, profile);
-} finally {
-  await chromium.close();
+await checkArguments();
+if (!options.json) await measureNodeClient();
+const summaries: Record<string, Summary> = {};
+for (const { name, profile } of profiles) {
+  const summary = summarizeSamples(await measurePage(profile));
+  summaries[name] = summary;
+  if (options.json) continue;
+  console.log(`${name}: median, p95`);
+  for (const [label, { p50, p95 }] of Object.entries(summary)) console.log(`  ${label}: ${p50}, ${p95}`);
+}
+if (options.json) console.log(JSON.stringify(summaries));
+
+/** The scenarios would wait in vain for a guide or a hit. */
+async function checkArguments(): Promise<void> {
+  const client = await createClient(await loadConfig(configFile), { floorStore: null });
+  const { status } = await client.get(key, { acceptsLateResult: true });
+  const { hits } = await client.search(term, { acceptsLateResult: true });
+  await client.close();
+  if (status !== "found") throw new Error(`no record has the key ${key}`);
+  if (hits.length === 0) throw new Error(`the term ${term} has no hit`);
 }
 
 async function measureNodeClient(): Promise<void> {
   const client = await createClient(await loadConfig(configFile), { floorStore: null });
   for (const lookupCount of [1, NODE_LOOKUP_COUNT]) {
     const [startUsage, startTime] = [process.cpuUsage(), performance.now()];
-    for (let index = 0; index < lookupCount; index++) await client.get(key);
+    for (let index = 0; index < lookupCount; index++) await client.get(key, { acceptsLateResult: true });
     const { user, system } = process.cpuUsage(startUsage);
     const [cpu, elapsed] = [(user + system) / 1000, performance.now() - startTime].map((total) => total / lookupCount);
     console.log(`Node.js, ${lookupCount} lookups: ${cpu?.toFixed(1)} ms CPU and ${elapsed?.toFixed(1)} ms each`);
@@ -68,75 +78,37 @@ async function measureNodeClient(): Promise<void> {
   await client.close();
 }
 
-/** Only the operators are behind the link, so the page's assets count in neither the times nor the bytes. */
-async function measurePage(browser: Browser, profile: LinkProfile): Promise<void> {
-  const [link, config] = [new EmulatedLink(profile), await loadConfig(configFile)];
-  for (const operator of config.operators) {
-    operator.browser_urls = await Promise.all((operator.browser_urls ?? []).map((url) => link.addRoute(url)));
-  }
-  const directory = await mkdtemp(join(tmpdir(), "tpir-measure-"));
-  await writeFile(join(directory, "client.toml"), stringify(config));
-  const server = await servePage(join(directory, "client.toml"));
+async function measurePage(profile: Profile): Promise<Sample[]> {
+  const [link, directory] = [new EmulatedLink(profile), await mkdtemp(join(tmpdir(), "tpir-measure-"))];
+  const origin = await startOrigin(configFile, link, directory);
+  const browser = await launchBrowser("chromium", { trustedKeyHash: origin.keyHash });
   const samples: Sample[] = [];
   try {
-    for (let visit = 0; visit < Number(visitCount); visit++) {
+    while (samples.length < Number(visitCount)) {
       const sample: Sample = {};
       for (const runScenario of SCENARIOS) {
         const context = await browser.createBrowserContext();
-        link.resetCounters();
-        Object.assign(sample, await runScenario(await context.newPage(), server.url, link));
+        const page = await context.newPage();
+        const stopThrottle = throttleProcessGroup(browser.process()?.pid ?? NaN, profile.cpuSlowdown);
+        Object.assign(sample, await runScenario({ page, origin, link, key, term }).finally(stopThrottle));
         await context.close();
-        await link.waitUntilIdle();
       }
       samples.push(sample);
     }
   } finally {
-    server.stop();
+    await browser.close();
+    origin.stop();
     link.close();
     await rm(directory, { recursive: true });
   }
-  console.log(
-    `Chromium, ${profile.megabitsPerSecond} Mbit/s, ${profile.roundTripMs} ms: minimum, median, p95, maximum`,
-  );
-  for (const label of Object.keys(samples[0] ?? {})) {
+  return samples;
+}
+
+function summarizeSamples(samples: Sample[]): Summary {
+  const entries = Object.keys(samples[0] ?? {}).map((label) => {
     const values = samples.map((sample) => Math.round(sample[label] ?? NaN)).sort((left, right) => left - right);
-    const quantiles = [0, 0.5, 0.95, 1].map((rank) => values[Math.max(0, Math.ceil(rank * values.length) - 1)]);
-    console.log(`  ${label}: ${quantiles.join(", ")}`);
-  }
-}
-
-/** Submits `text` before the page's script runs, and returns the time from the first connection to the outcome. */
-async function timeSubmissionAtLoad(
-  page: Page,
-  url: string,
-  link: EmulatedLink,
-  formSelector: string,
-  text: string,
-): Promise<number> {
-  await page.evaluateOnNewDocument(`document.addEventListener("readystatechange", () => {
-    const form = document.querySelector("${formSelector}");
-    form.querySelector("input").value = ${JSON.stringify(text)};
-    form.requestSubmit();
-    window.outcomeTime = ${createOutcomeExpression()};
-  }, { once: true })`);
-  await page.goto(url);
-  return Number(await page.evaluate("outcomeTime")) - (link.firstConnectionTime ?? NaN);
-}
-
-async function timeClick(page: Page, selector: string): Promise<number> {
-  const expression = `(async () => {
-    const startTime = Date.now();
-    document.querySelector("${selector}").click();
-    return await ${createOutcomeExpression()} - startTime;
-  })()`;
-  return Number(await page.evaluate(expression));
-}
-
-/** Returns the source of a promise of the `Date.now()` at which the page shows its next outcome. */
-function createOutcomeExpression(): string {
-  return `new Promise((resolve, reject) => new MutationObserver(() => {
-    const [status, alert] = ["#status", "#alert"].map((selector) => document.querySelector(selector).textContent);
-    if (alert) reject(new Error(alert));
-    else if (!status.endsWith("…")) resolve(Date.now());
-  }).observe(document.querySelector("#status"), { childList: true }))`;
+    const [p50, p95] = [0.5, 0.95].map((rank) => values[Math.ceil(rank * values.length) - 1]);
+    return [label, { p50, p95 }];
+  });
+  return Object.fromEntries(entries);
 }

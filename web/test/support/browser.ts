@@ -15,6 +15,8 @@ export interface BrowserSettings {
   /** The reader's setting that blocks all cookies and site data. */
   blocksStorage?: boolean;
   acceptsTestCertificate?: boolean;
+  /** Makes Chromium trust the certificate with this key. It caches nothing from one that it merely accepts. */
+  trustedKeyHash?: string;
 }
 
 function findExecutable(name: BrowserName): string {
@@ -43,6 +45,7 @@ export async function launchBrowser(name: BrowserName, settings: BrowserSettings
   await writeFile(join(userDataDir, "Default/Preferences"), JSON.stringify(preferences));
   const args = [`--accept-lang=${languages}`, "--disable-component-update"];
   if (acceptsTestCertificate) args.push("--ignore-certificate-errors");
+  if (settings.trustedKeyHash) args.push(`--ignore-certificate-errors-spki-list=${settings.trustedKeyHash}`);
   if (process.getuid?.() === 0) args.push("--no-sandbox");
   const browser = await launch({ ...options, userDataDir, args });
   browser.process()?.once("exit", () => void rm(userDataDir, { recursive: true, force: true, maxRetries: 5 }));
