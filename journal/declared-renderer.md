@@ -96,8 +96,17 @@ before its fix.
 156 and 185 ms for HTML, and 186 and 216 ms for Word's styled runs. Extreme inputs, which only an editor can store, became slower: 5,000 split ranges in one paragraph from 1.5 s to
 4.2 s, and 64 KiB of numbers inside 400 nested styled spans from 0.1 s to 4.1 s (in Firefox from 2.7 s to 12 s). Comparing styles as strings for each character took twice that.
 
-Three cases cannot be told from correct input by their characters, and are open bugs: a class of an absent style sheet on a whole value, a later heading row with
-numbers and no markup, and a note with exactly the tabs of the table above it.
+## Three cases that look like correct input
+
+K50, K51 and K52 have the same characters as correct records, so no test of the text can find them. In each, the page stopped making the claim that could be wrong.
+
+| Case | Options | Choice and its cost |
+|---|---|---|
+| K50: a class of an absent sheet strikes out a value | Refuse the record at import, which the edit API would bypass. Frame only elements with digits, which misses a hidden "not". Frame every element whose class the record does not name | The last. A feed with classes has frames and a notice until its owner adds the rules, or `[class]{}` |
+| K51: a second heading row without markup | Keep cards for `thead` and Markdown, where the bug would remain. Split the table by columns, which loses a row's title if that has two cells. Keep the table | The last, which deleted `table.ts`. A wide table scrolls where it had cards, and a partly visible cell is blurred so that `1000` cannot read as `100` |
+| K52: a note with the tabs of a table | Stops every eight columns, which brings back F166. Unaligned tabs on one line, which brings back F892. Align only where those stops already do, and otherwise give each field a line | The last. Cells pasted from a spreadsheet usually lose their columns. A short note that every editor shows below a heading is still shown there |
+
+Three tests of cards became those of `page-tables.test.ts`. The generated guides and layouts now accept a table that scrolls below a notice, and tab-separated rows that are stacked.
 
 ## The earlier reproductions
 

@@ -47,6 +47,18 @@ const DROPPED_ELEMENTS = [
     `Take ${NOTICE}`,
   ]),
 ];
+/** HTML, and the texts whose style it does not declare. */
+const ABSENT_STYLES: [string, ...string[]][] = [
+  ['<span class="struck">500 mg</span> 250 mg', "500 mg"],
+  ['<section class="old"><p>Take 500 mg</p></section><p>Take 250 mg</p>', "Take 500 mg"],
+  ['Do <font class="hidden">not</font> take it', "not"],
+  ['<style>.dose{color:red}</style><p><b class="dose old">500 mg</b> <b class="dose">250 mg</b></p>', "500 mg"],
+  ['<link rel="stylesheet" href="site.css"><p id="old">500 mg</p>', "500 mg"],
+  ['<style>@import "site.css";</style><p>500 mg</p>', "500 mg"],
+  ['<style>.card{}</style><p class="card">500 mg<i class="icon"></i></p>'],
+  ['<style>[class]{}</style><link rel="stylesheet" href="site.css"><p class="card">500 mg</p>'],
+  ['<p class="old" hidden>500 mg</p><p>250 mg</p>'],
+];
 
 async function assertDrawnTexts(tab: RendererTab, cases: string[][]): Promise<void> {
   const drawnTexts = await tab.reader.page.evaluate(`${JSON.stringify(cases)}.map(([value]) => {
@@ -54,7 +66,7 @@ async function assertDrawnTexts(tab: RendererTab, cases: string[][]): Promise<vo
     const read = (node) => {
       if (node.nodeType === Node.TEXT_NODE) return node.data;
       const text = [...node.childNodes].map(read).join("");
-      if (getComputedStyle(node).display === "none") return "";
+      if (getComputedStyle(node).display === "none" || node.matches(".style-notice")) return "";
       return node.matches(".omitted") ? "[" + text + "]" : ({ SUP: "^", SUB: "_", S: "~" }[node.tagName] ?? "") + text;
     };
     return [value, read(document.getElementById("guide-text"))];
@@ -70,7 +82,25 @@ describe("the markup that the page drops", () => {
 
     test("keeps its text, or leaves a notice", () => assertDrawnTexts(getTab(), DROPPED_ELEMENTS));
 
-    test("leaves no sign if an absent style sheet applies to a whole value, which is a known issue", () =>
-      assertDrawnTexts(getTab(), [['<span class="struck">500 mg</span> 250 mg', "500 mg 250 mg"]]));
+    test("frames the text whose style sheet is absent, below a notice", async () => {
+      for (const format of ["html", "markdown"] as const) {
+        for (const [value, ...expectedTexts] of ABSENT_STYLES) {
+          await getTab().drawRecord({ value, format });
+          const framedTexts = await getTab().reader.page.$$eval("#guide-text *", (elements) =>
+            elements
+              .filter((element) => element.checkVisibility() && getComputedStyle(element).outlineStyle === "dotted")
+              .map((element) => element.textContent?.trim()),
+          );
+          assert.deepEqual(framedTexts, expectedTexts, value);
+          const notices = await getTab().reader.listTexts(".tpir-record > .style-notice:first-child");
+          assert.equal(notices.length, Math.min(1, expectedTexts.length), value);
+        }
+      }
+      await getTab().drawRecord({
+        value: "> [!TIP]\n> 5 mg[^1]\n\n- [x] a\n```c\nb\n```\n[^1]: c",
+        format: "markdown",
+      });
+      assert.deepEqual(await getTab().reader.listTexts(".style-notice"), []);
+    });
   });
 });

@@ -8,13 +8,6 @@ import { listActiveMarkup, PIXEL_URL } from "./support/markup.js";
 import { describeRenderer } from "./support/renderer.js";
 import { startServer, waitUntil } from "./support/server.js";
 
-const SPANNING_TABLE = `<table><caption>Daily doses</caption>
-<tr><th rowspan="2">Medicine<th colspan="2">Children<th colspan="2">Adults
-<tr><th>Morning<th>Evening<th>Morning<th>Evening
-<tr><th rowspan="2">Paracetamol<td>125 mg<td rowspan="2">250 mg<td colspan="2">1000 mg
-<tr><td>60 mg<td>500 mg<td><a href="tel:111">Ask</a>
-</table>`;
-
 describe("an HTML record", () => {
   describeRenderer((getTab) => {
     test("has the structure of the sample guide", async () => {
@@ -91,28 +84,6 @@ describe("an HTML record", () => {
         format: "html",
       });
       assert.deepEqual(await getTab().reader.listTexts("#guide-text :is(sup, s, [hidden])"), ["6", "5", "7"]);
-    });
-
-    test("labels each cell of a wide table with all headings that span it", async () => {
-      const { reader } = getTab();
-      const glyphs = await getTab().drawGlyphs({ value: SPANNING_TABLE, format: "html" }, 320);
-      assert.ok(glyphs.every(({ isVisible }) => isVisible));
-      assert.deepEqual(
-        (await reader.listTexts(".field")).map((text) => text.replaceAll(/\s/g, "")),
-        [
-          ["MedicineParacetamol", "ChildrenMorning125mg", "ChildrenEvening250mg", "AdultsMorningEvening1000mg"],
-          [
-            "MedicineParacetamol",
-            "ChildrenMorning60mg",
-            "ChildrenEvening250mg",
-            "AdultsMorning500mg",
-            "AdultsEveningAsk",
-          ],
-        ].flat(),
-      );
-      assert.match(await reader.getText(".table"), /^Daily doses/);
-      assert.deepEqual(await getTab().listLinks(), ["tel:111"]);
-      await reader.checkAppearance("spanning-table");
     });
 
     test("has the direction that its own attributes declare", async () => {

@@ -68,8 +68,11 @@ function assertLineOrder(glyphs: Glyph[], parts: Part[], direction: Direction, k
   return lineGlyphs;
 }
 
-/** `glyphs` start with the table. Every cell must precede all cells of later columns, and be above later rows. */
-function assertGrid(glyphs: Glyph[], table: string[][], direction: Direction, key: string): void {
+/**
+ * `glyphs` start with the table. Every cell must precede all cells of later columns, and be above later rows. With
+ * `isStacked`, it must instead be above the later cells of its row.
+ */
+function assertGrid(glyphs: Glyph[], table: string[][], direction: Direction, key: string, isStacked = false): void {
   const cells = table.flatMap((row, rowIndex) =>
     row.flatMap((text, columnIndex) =>
       text ? [{ text, rowIndex, columnIndex, glyphs: findGlyphs(glyphs, text) }] : [],
@@ -79,7 +82,8 @@ function assertGrid(glyphs: Glyph[], table: string[][], direction: Direction, ke
     if (/\p{N}/u.test(cell.text)) assert.equal(readDrawnText(glyphs, cell.glyphs), cell.text.replaceAll(" ", ""), key);
     for (const other of cells) {
       const isInPosition = (first: Glyph, second: Glyph): boolean =>
-        (cell.columnIndex >= other.columnIndex || isBefore(first, second, direction)) &&
+        (cell.columnIndex >= other.columnIndex ||
+          (isStacked ? cell.rowIndex !== other.rowIndex || first.y < second.y : isBefore(first, second, direction))) &&
         (cell.rowIndex >= other.rowIndex || first.y < second.y);
       const isCorrect = cell.glyphs.every((first) => other.glyphs.every((second) => isInPosition(first, second)));
       assert.ok(isCorrect, `${key}: ${cell.text} and ${other.text} are out of order`);
@@ -96,6 +100,7 @@ test("the grammar finds two readings in exactly the listed lines", () => {
 describe("the layout of a guide", () => {
   describeRenderer((getTab) => {
     const drawGlyphs = (record: TextRecord, width = 800) => getTab().drawGlyphs(record, width);
+    const hasStackedRows = async () => (await getTab().reader.listTexts(".stack")).length > 0;
 
     test("follows the source in generated lines, titles and tables", async () => {
       for (const { key, direction, lines, titleParts, table, title, value, format } of LAYOUTS) {
@@ -108,7 +113,8 @@ describe("the layout of a guide", () => {
           assert.ok(line.every(isBelow), `${key}: two lines are joined`);
           previousLine = line;
         }
-        assertGrid(glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1), table, direction, key);
+        const tableGlyphs = glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1);
+        assertGrid(tableGlyphs, table, direction, key, await hasStackedRows());
         assertLineOrder(await listGlyphs(getTab().reader, "#guide-title"), titleParts, direction, `title of ${key}`);
       }
     });
@@ -119,22 +125,18 @@ describe("the layout of a guide", () => {
         const glyphs = await drawGlyphs({ value, format }, 360);
         const lastGlyph = findGlyphs(glyphs, (lines.at(-1) ?? []).map(({ text }) => text).join("")).at(-1);
         const tableGlyphs = glyphs.slice(glyphs.indexOf(lastGlyph ?? assert.fail()) + 1);
-        const hasNotice = (await reader.listTexts(".scroll-notice + .columns[tabindex]")).length > 0;
+        const hasNotice = (await reader.listTexts(".scroll-notice + [tabindex]")).length > 0;
         assert.ok(
           glyphs.every((glyph) => glyph.isVisible || (hasNotice && tableGlyphs.includes(glyph))),
           key,
         );
-        const fields = await reader.listTexts(".table .field");
-        const [header = [], ...rows] = table;
-        const expectedFields = rows.flatMap((row) => row.map((cell, index) => header[index] + cell));
-        if (fields.length > 0) assert.deepEqual(fields, expectedFields);
-        else
-          assertGrid(
-            tableGlyphs.map((glyph) => ({ ...glyph, isVisible: true })),
-            table,
-            direction,
-            key,
-          );
+        assertGrid(
+          tableGlyphs.map((glyph) => ({ ...glyph, isVisible: true })),
+          table,
+          direction,
+          key,
+          await hasStackedRows(),
+        );
       }
     });
 

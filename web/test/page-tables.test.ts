@@ -1,63 +1,97 @@
-// A table that is wider than the screen has labelled fields only if its structure declares each label.
+// A table that is wider than the screen keeps each cell in its row and its column, and shows no part of a cell alone.
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { describeRenderer, type TextRecord } from "./support/renderer.js";
+import { describeRenderer, type RendererTab, type TextRecord } from "./support/renderer.js";
 
-const [FIRST, SECOND] = ["Phenoxymethylpenicillinum", "Dihydrocodeinehydrotartrate"];
+const [FIRST, SECOND] = ["Phenoxymethylpenicillinumkalium", "Dihydrocodeinehydrogentartrate"];
 const HEADER = `<tr><th>Age<th>${FIRST}<th>${SECOND}`;
 const CHILD_ROW = "<tr><td>Child<td>250 mg<td>1 g";
 const MARKDOWN_TABLE = `| Age | ${FIRST} | ${SECOND} |\n|-|-|-|\n| Child | 250 mg | 1 g |\n`;
+const WIDE_TABLE = `| Age group | Weight | Morning | Midday | Afternoon | Evening | Overnight | Daily maximum |
+|---|---|---|---|---|---|---|---|
+| Adult | 70 kg | 1000 mg | 1000 mg | 1000 mg | 1000 mg | 1000 mg | 5000 mg |
+| Child | 20 kg | 250 mg | 250 mg | 250 mg | 250 mg | 250 mg | 1250 mg |`;
+const SPANNING_TABLE = `<table><caption>Daily doses</caption>
+<tr><th rowspan="2">Medicine<th colspan="2">Children<th colspan="2">Adults
+<tr><th>Morning<th>Evening<th>Morning<th>Evening
+<tr><th rowspan="2">Phenoxymethylpenicillin<td>125 mg<td rowspan="2">250 mg<td colspan="2">1000 mg
+<tr><td>60 mg<td>500 mg<td><a href="tel:111">Ask</a>
+</table>`;
 
-/** Each has exactly the fields of `CHILD_ROW` below `HEADER`. */
-const LABELLED_TABLES = [
-  `${HEADER}<tr><td>Child<td hidden>id 17<td>250 mg<td>1 g`,
-  `${HEADER}<tr><td>Child<td style="display:none">id 17<td>250 mg<td>1 g`,
-  `<tr><th>Age<th hidden>Id<th>${FIRST}<th>${SECOND}${CHILD_ROW}`,
-  `<tr><th colspan=3>Doses${HEADER}<tr><th>Child<th>250 mg<td>1 g`,
-];
-const UNLABELLED_RECORDS: TextRecord[] = [
+/** In each, "40 mg" belongs to the heading "Day 1", whether or not that is marked as one. */
+const SECOND_HEADING_RECORDS: TextRecord[] = [
   ...[
-    `${HEADER}${CHILD_ROW}<tr><td>Drug<th>Aspirin<th>Codeine${CHILD_ROW}`,
-    `${HEADER}${CHILD_ROW}<tr><td><b>Drug</b><td><b>Day 1</b><td><p><b>Day 2</b>${CHILD_ROW}`,
-    `${HEADER}${CHILD_ROW}<tr class=heading><td>Drug<td>Aspirin<td>Vitamin B12${CHILD_ROW}`,
-    `${HEADER}${CHILD_ROW}<tr><td>Age<td>Day 1<td>Day 2${CHILD_ROW}`,
-    `${HEADER}<tr><td>Drug<td>Aspirin<td>Codeine<tr><td colspan=3>By mouth${CHILD_ROW}`,
-    `<thead>${HEADER}<tbody><tr><th>Adult<th>500 mg<th>4 g${CHILD_ROW}`,
-    `${HEADER}<tr><th>Adult<th>500 mg<th>4 g${CHILD_ROW}`,
-    `<thead>${HEADER}<tbody>${CHILD_ROW}<thead><tr><td>Age<td>Day 1<td>Day 2<tbody>${CHILD_ROW}`,
-    `${HEADER}<tr><td>Adult<td rowspan=2>500 mg<td>4 g<tr><td colspan=2>Child<td>1 g`,
-  ].map((rows) => ({ value: `<table>${rows}</table>`, format: "html" as const })),
-  ...["| **Age** | **Aspirin** | **Codeine** |", "| Age | Aspirin | Codeine |"].map((row) => ({
-    value: `${MARKDOWN_TABLE}${row}\n| Adult | 300 mg | 30 mg |`,
-    format: "markdown" as const,
-  })),
+    `${HEADER}${CHILD_ROW}<tr><td>Taper<td>Day 1<td>Day 2`,
+    `<thead>${HEADER}<tbody>${CHILD_ROW}<tr><td>Taper<td>Day 1<td>Day 2`,
+    `${HEADER}${CHILD_ROW}<tr><td>Taper<th>Day 1<th>Day 2`,
+    `${HEADER}${CHILD_ROW}<tr><td><b>Taper</b><td><b>Day 1</b><td><p><b>Day 2</b>`,
+    `${HEADER}<tr><td>Taper<td>Day 1<td>Day 2<tr><td colspan=3>By mouth`,
+    `${HEADER}<tr><td>Taper<td hidden>id 17<td>Day 1<td>Day 2`,
+    `${HEADER}<tr><td>Taper<td style="display:none">id 17<td>Day 1<td>Day 2`,
+  ].map((rows) => ({ value: `<table>${rows}<tr><td>Adult<td>40 mg<td>30 mg</table>`, format: "html" as const })),
+  { value: `${MARKDOWN_TABLE}| Taper | Day 1 | Day 2 |\n| Adult | 40 mg | 30 mg |`, format: "markdown" },
 ];
+
+/** Scrolls the table in steps. Returns the cells that were readable while cut off, and those that never were readable. */
+async function listUnreadableCells(tab: RendererTab): Promise<unknown> {
+  return tab.reader.page.evaluate(`(async () => {
+    const region = document.querySelector(".table");
+    const sign = getComputedStyle(region).direction === "rtl" ? -1 : 1;
+    const [cutCells, unseenCells] = [[], new Set(region.querySelectorAll("td, th"))];
+    for (let offset = 0; offset < region.scrollWidth - region.clientWidth + 23; offset += 23) {
+      region.scrollLeft = sign * offset;
+      await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
+      for (const cell of region.querySelectorAll("td, th")) {
+        if (getComputedStyle(cell).filter !== "none") continue;
+        const { left, right, top, height } = cell.getBoundingClientRect();
+        const isWhole = [left + 4, right - 4].every((x) => cell.contains(document.elementFromPoint(x, top + height / 2)));
+        if (isWhole) unseenCells.delete(cell);
+        else cutCells.push(cell);
+      }
+    }
+    return [...cutCells, ...unseenCells].map((cell) => cell.textContent);
+  })()`);
+}
 
 describe("a table that is wider than the screen", () => {
   describeRenderer((getTab) => {
-    test("labels each cell with the heading that is drawn above it", async () => {
-      for (const rows of LABELLED_TABLES) {
-        await getTab().drawRecord({ value: `<table>${rows}</table>`, format: "html" });
-        const expectedFields = ["AgeChild", `${FIRST}250 mg`, `${SECOND}1 g`];
-        assert.deepEqual(await getTab().reader.listTexts(".field"), expectedFields, rows);
-      }
-    });
-
-    test("stays a table below a notice if another row could be its heading", async () => {
-      const labelledRecords = [];
-      for (const record of UNLABELLED_RECORDS) {
+    test("keeps each cell below the nearest heading, also one that has no markup", async () => {
+      for (const record of SECOND_HEADING_RECORDS) {
         await getTab().drawRecord(record);
-        const tables = await getTab().reader.listTexts(".scroll-notice + .table[tabindex] > table");
-        if (tables.length !== 1) labelledRecords.push(record.value);
+        const [heading, dose] = await getTab().reader.page.$$eval(".scroll-notice + .table :is(td, th)", (cells) =>
+          cells
+            .filter((cell) => /Day 1|40 mg/.test(cell.textContent ?? ""))
+            .map((cell) => cell.getBoundingClientRect().toJSON() as DOMRect),
+        );
+        assert.ok(heading && dose && heading.x === dose.x && heading.y < dose.y, record.value);
+        assert.equal((await getTab().reader.getText("#guide-text")).split(FIRST).length, 2);
       }
-      assert.deepEqual(labelledRecords, []);
     });
 
-    test("takes a heading row that has no markup and has numbers for data, which is a known issue", async () => {
-      const value = `<table>${HEADER}${CHILD_ROW}<tr><td>Taper<td>Day 1<td>Day 2<tr><td>Adult<td>40 mg<td>30 mg</table>`;
-      await getTab().drawRecord({ value, format: "html" });
-      assert.equal((await getTab().reader.listTexts(".field")).at(-1), `${SECOND}30 mg`);
+    test("shows each cell whole or blurred at every scroll position, and whole at some", async () => {
+      for (const record of [
+        { value: WIDE_TABLE, format: "markdown" },
+        { value: WIDE_TABLE, format: "markdown", language: "ar" },
+        { value: SPANNING_TABLE, format: "html" },
+      ] as const) {
+        await getTab().drawRecord(record, 320);
+        assert.match(await getTab().reader.getText(".scroll-notice"), /Scroll sideways/);
+        await getTab().reader.checkAppearance(`wide-table-${record.format}`);
+        assert.deepEqual(await listUnreadableCells(getTab()), []);
+      }
+    });
+
+    test("keeps its first column in view, and stops scrolling when the screen is wide enough", async () => {
+      const { reader } = getTab();
+      await getTab().drawRecord({ value: WIDE_TABLE, format: "markdown" });
+      const x = await reader.page.$eval(".table", (region) => {
+        region.scrollLeft = region.scrollWidth;
+        return region.querySelector("td")?.getBoundingClientRect().x ?? -1;
+      });
+      assert.ok(x >= 0);
+      await reader.setWidth(900);
+      await reader.waitUntil('!document.querySelector(".scroll-notice, .clipped")');
     });
   });
 });

@@ -39,7 +39,7 @@ const ALIGNED_TEXTS = [
   TABLE.replaceAll("  ", "\u2007\u2007"),
 ];
 
-/** Neither an editor's stops nor fields fit all lines of these. */
+/** An editor's stops do not align all rows of these. */
 const AMBIGUOUS_TEXTS = [
   `Drug\t\tChildren\tAdults\nParacetamol\t250 mg\t\t1000 mg${NOTE}Aspirin\t\t\t\t1200 mg\n\nNotes:\n    - after meals`,
   "Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7",
@@ -53,15 +53,20 @@ const AMBIGUOUS_TEXTS = [
   "Children\tAdults\nASA\t250 mg\t500 mg",
   "AM\tPM\n1\t2\n-\t5",
   "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg",
+  "Adults\tChildren\n1000 mg\t250 mg\nAdult daily limit\t4000 mg",
+  "Children\tAdults\n250 mg\t1000 mg\n\nTake with food.\nDaily limit:\n\n\t4000 mg",
+  "\tChildren\tAdults\nParacetamol\t250 mg\t500 mg",
+  "Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7\t",
+  "Age\tChild\tAdult\nParacetamol syrup\t250 mg\t500 mg",
+  ...listDetachedRowGuides().filter((text) => text.includes("\t")),
 ];
 
-/** A text, a heading or cell, and the cell that must start below it. Each tab starts the next column. */
+/** A text, a heading or cell, and the cell that must start below it. */
 const SHARED_COLUMNS = [
-  ["Children\tAdults\n250 mg\t1000 mg\n\nTake with food.\nDaily limit:\n\n\t4000 mg", "Adults", "4000"],
-  ["\tChildren\tAdults\nParacetamol\t250 mg\t500 mg", "Children", "250"],
-  ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7\t", "AM", "7"],
-  ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7\t", "PM", "5"],
-  ["Age\tChild\tAdult\nParacetamol syrup\t250 mg\t500 mg", "Child", "250"],
+  ["Child\tAdults\n250 mg\t1000 mg\n\nTake with food.\nDaily limit:\n\n\t4000 mg", "Adults", "4000"],
+  ["\tChild\tAdults\nASA\t250 mg\t500 mg", "Child", "250"],
+  ["Drug\tAM\tPM\nIron\t\t5\nZinc\t7\t", "AM", "7"],
+  ["Drug\tAM\tPM\nIron\t\t5\nZinc\t7\t", "PM", "5"],
   ["Drug\tChildren\nASA\t250 mg\n## Maximum\nDrug\tAdults\nASA\t4000 mg", "Adults", "4000"],
   ["药物名称    AM    PM\nASA               5", "PM", "5"],
   [`Drug${" ".repeat(300)}Adults\nASA${" ".repeat(301)}4000 mg`, "Adults", "4000"],
@@ -136,7 +141,8 @@ describe("a text record", () => {
     });
 
     test("has each dose below its heading, also in a detached row", async () => {
-      const cases = [...SHARED_COLUMNS, ...listDetachedRowGuides().map((value) => [value, "Adults", "4000"] as const)];
+      const guides = listDetachedRowGuides().filter((text) => !text.includes("\t"));
+      const cases = [...SHARED_COLUMNS, ...guides.map((value) => [value, "Adults", "4000"] as const)];
       for (const [value, heading, dose] of cases) {
         const glyphs = await getTab().drawGlyphs({ value }, 360);
         const getX = (text: string): number => findOccurrences(glyphs, text)[0]?.[0]?.x ?? assert.fail(value);
@@ -154,18 +160,22 @@ describe("a text record", () => {
         );
         assert.deepEqual(tabs, Array(value.split("\t").length - 1).fill(tabs[0]));
         assert.match(tabs[0] ?? "", /^"⇥"\d\d$/);
+        // Each field has a line of its own, so the rows form no columns.
+        const rows = value.split("\n").filter((line) => line.includes("\t"));
+        assert.deepEqual(
+          (await getTab().reader.listTexts(".stack")).map((text) => text.replace("\n", "")),
+          rows,
+        );
+        const boxes = await getTab().reader.page.$$eval(".stack .last", (cells) =>
+          cells.map((cell) => cell.getBoundingClientRect().toJSON() as DOMRect),
+        );
+        assert.equal(boxes.length, rows.flatMap((row) => row.replace(/^\t/, "").split("\t")).length, value);
+        assert.ok(
+          boxes.slice(1).every(({ top }, index) => top + 1 >= (boxes[index]?.bottom ?? 0)),
+          value,
+        );
         assertStoredPositions(await getTab().drawGlyphs({ value: `~~~\n${value}\n~~~`, format: "markdown" }), value);
       }
-    });
-
-    test("aligns a note that has as many tabs as the table above it, which is a known issue", async () => {
-      const glyphs = await getTab().drawGlyphs({
-        value: "Adults\tChildren\n1000 mg\t250 mg\nAdult daily limit\t4000 mg",
-      });
-      const [heading, dose] = ["Children", "4000"].map(
-        (text) => findOccurrences(glyphs, text)[0]?.[0]?.x ?? assert.fail(),
-      );
-      assert.ok(Math.abs((heading ?? 0) - (dose ?? 0)) < 3);
     });
 
     test("keeps the cells of a right-to-left row in order, whatever their script", async () => {

@@ -44,11 +44,6 @@ const EXAMPLES = {
   "one-line": ["{T-score:   - 2.5}"],
 };
 
-const WIDE_TABLE = `| Age group | Weight | Morning | Midday | Evening | Daily maximum |
-|---|---|---|---|---|---|
-| Adult | 70 kg | 1000 mg | 1000 mg | 1000 mg | 3000 mg |
-| Child | 20 kg | 250 mg | 250 mg | 250 mg | 750 mg |`;
-
 /** By key: a line, and its parts from left to right. */
 const ORDERED_LINES = {
   "two-drugs": ["Give باراسيتامول 500 mg or ايبوبروفين 200 mg", "Give", "باراسيتامول", "500", "ايبوبروفين", "200"],
@@ -56,8 +51,8 @@ const ORDERED_LINES = {
   "hebrew-prefix": ["כ-500 ביום", "ביום", "500", "-", "כ"],
 };
 
-async function assertDrawnInOrder(reader: Reader, values: string[], label: string, selector?: string): Promise<void> {
-  const glyphs = await listGlyphs(reader, selector);
+async function assertDrawnInOrder(reader: Reader, values: string[], label: string): Promise<void> {
+  const glyphs = await listGlyphs(reader);
   const drawnValues = values.map((value) => readDrawnText(glyphs, findOccurrences(glyphs, value)[0] ?? []));
   const expectedValues = values.map((value) => value.replaceAll(/\s/g, ""));
   assert.deepEqual({ [label]: drawnValues }, { [label]: expectedValues });
@@ -89,20 +84,12 @@ describe("the values in a guide", () => {
       }
     });
 
-    test("are labelled fields while their table is wider than the screen", async () => {
-      const { reader } = getTab();
-      await getTab().drawRecord({ value: WIDE_TABLE, format: "markdown" });
-      await reader.checkAppearance("values-wide-table");
-      await assertDrawnInOrder(reader, ["3000 mg", "750 mg"], "wide-table");
-      assert.deepEqual(await reader.listTexts("dl:first-child > :nth-child(5) > *"), ["Evening", "1000 mg"]);
-      await reader.setWidth(800);
-      await reader.waitUntil('document.querySelector("table") && !document.querySelector("dl")');
-      await assertDrawnInOrder(reader, ["Adult 70 kg 1000 mg 1000 mg 1000 mg 3000 mg"], "wide-table");
-    });
-
     test("are visible and in order in generated guides", async () => {
       for (const { key, value, format, expectedValues } of GENERATED_GUIDES) {
         await getTab().drawRecord({ value, format });
+        // page-tables.test.ts checks that scrolling shows each cell of a table that is wider than a phone.
+        const hasWideTable = (await getTab().reader.listTexts(".scroll-notice + .table")).length > 0;
+        if (hasWideTable) await getTab().drawRecord({ value, format }, 800);
         await assertDrawnInOrder(getTab().reader, expectedValues, key);
       }
     });

@@ -4,7 +4,7 @@ import { isHiddenByStyle, replaceStyles } from "./dropped-styles.js";
 import { createElement, renameElement } from "./elements.js";
 import { isExternalUrl, markLink } from "./links.js";
 import type { RendererMessages } from "./options.js";
-import { createNotice, droppedStyles, REPLACED_TAGS, sanitizeHtml } from "./sanitizer.js";
+import { createNotice, droppedStyles, REPLACED_TAGS, sanitizeHtml, unstyledElements } from "./sanitizer.js";
 import { renderText } from "./text.js";
 
 /** The classes that markdown.ts writes. */
@@ -20,6 +20,9 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
   else if (!body.lastElementChild?.matches("bdi.omitted")) body.append(createNotice(body.ownerDocument));
   for (const element of body.querySelectorAll("*")) replaceHiddenContent(element);
   replaceStyles(body, droppedStyles);
+  for (const element of [body, ...body.querySelectorAll("*")]) {
+    if (unstyledElements.has(element) && element.textContent?.trim()) element.toggleAttribute("data-unstyled", true);
+  }
   // An image starts to load when the page's document adopts it, so these steps come first.
   for (const element of body.querySelectorAll(":not(img)[src], :not(a)[href]")) {
     for (const name of ["src", "href"]) element.removeAttribute(name);
@@ -34,6 +37,7 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
     const value = body.closest(`[${name}]`)?.getAttribute(name);
     if (value) container.setAttribute(name, value);
   }
+  container.toggleAttribute("data-unstyled", body.hasAttribute("data-unstyled"));
   for (const element of container.querySelectorAll("[class]")) {
     if (element.matches("bdi.omitted")) element.textContent ||= messages.omittedContent;
     else if (!CLASS_PATTERN.test(element.className)) element.removeAttribute("class");

@@ -32,6 +32,9 @@ export function renderRecord(container: Element, record: RenderableRecord, optio
   declareLanguage(root, record.language);
   arrangeText(root);
   connectLinks(root, options);
+  if (root.querySelector("[data-unstyled]:not([hidden], [hidden] *)")) {
+    root.prepend(createElement("p", { className: "style-notice", dir: "auto" }, [messages.styleNotice]));
+  }
   container.append(root);
   fitContent(root, messages);
   return true;

@@ -40,6 +40,8 @@ export function convertMarkdown(source: string, messages: RendererMessages): str
   if (tokens.some((token) => token.level > MAX_NESTING_LEVEL)) return undefined;
   for (const token of tokens) {
     if (token.children) restoreDelimitersBetweenDigits(token.children);
+    // The language of a code block would become a class.
+    if (token.type === "fence") token.info = "";
     if (token.type === "list_item_open" && token.info) {
       token.attrSet("value", token.info);
       if (token.markup === ")" || /^0./.test(token.info)) token.attrSet("data-marker", token.info + token.markup);

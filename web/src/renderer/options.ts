@@ -31,6 +31,7 @@ export interface RendererMessages {
   imageLabel: string;
   omittedContent: string;
   scrollNotice: string;
+  styleNotice: string;
   alertNote: string;
   alertTip: string;
   alertImportant: string;

@@ -2,7 +2,7 @@
 
 import createSanitizer, { type Config, type DOMPurify } from "dompurify";
 import type { ElementStyles } from "./dropped-styles.js";
-import { matchStyleRules, readElementStyle } from "./styles.js";
+import { createAbsentStyleTest, matchStyleRules, readElementStyle } from "./styles.js";
 
 const STRUCTURAL_TAGS =
   "a abbr b bdi blockquote br caption cite code dd del details dfn div dl dt em figcaption figure h1 h2 h3 h4 h5 h6 hr " +
@@ -42,9 +42,12 @@ const SANITIZER_CONFIG: Config & { RETURN_DOM: true } = {
 
 /** The styles that the sanitizer has dropped from the elements that it returns. */
 export const droppedStyles: ElementStyles = new WeakMap();
+/** The returned elements that depend on a style sheet that their record lacks. */
+export const unstyledElements = new WeakSet<Element>();
 let sanitizer: DOMPurify | undefined;
-/** Belongs to the document that is being sanitized. */
+/** These belong to the document that is being sanitized. */
 let ruleTexts = new Map<Element, string>();
+let lacksStyle = (_: Element): boolean => false;
 
 /** Returns the body of a document that has no window, and so loads no resource. */
 export function sanitizeHtml(html: string): HTMLElement {
@@ -68,7 +71,7 @@ export function createNotice(ownerDocument: Document): HTMLElement {
 
 /** Runs before the sanitizer checks `element`, and adds only allowed elements. */
 function prepareElement(element: Element, tagName: string): void {
-  if (tagName === "html") ruleTexts = matchStyleRules(element);
+  if (tagName === "html") [ruleTexts, lacksStyle] = [matchStyleRules(element), createAbsentStyleTest(element)];
   if (tagName === "html" || UNDRAWN_TAGS.includes(tagName) || element.closest("head")) return;
   const { ownerDocument } = element;
   const isAllowed = ALLOWED_TAGS.includes(tagName) || tagName === "body";
@@ -91,5 +94,6 @@ function prepareElement(element: Element, tagName: string): void {
     replacement.append(...element.childNodes);
     element.after(replacement);
   }
+  if (lacksStyle(element)) unstyledElements.add(replacement);
   if (style && !droppedStyles.has(replacement)) droppedStyles.set(replacement, style);
 }

@@ -2,6 +2,9 @@
 
 /** A longer list would make the cascade slow. An element without a rule counts as one whose style is unknown. */
 const MAX_MATCH_COUNT = 200_000;
+/** The classes that markdown.ts writes around text. */
+const OWN_CLASS_PATTERN =
+  /^(?:callout-(?:title|note|tip|important|warning|caution)|footnote(?:s|-item|-ref|-backref))$/;
 
 export interface ElementStyle {
   /** Belongs to no element of the page, so its URLs are never requested. */
@@ -30,6 +33,21 @@ export function matchStyleRules(root: Element): Map<Element, string> {
     for (const element of elements) declarations.set(element, (declarations.get(element) ?? "") + cssText);
   }
   return declarations;
+}
+
+/**
+ * Returns a test of whether an element depends on a sheet that the record lacks. It does if no sheet of the record names
+ * one of its classes. The `body` also does if the record refers to another sheet. The selector `[class]` declares that
+ * the record's sheets are complete.
+ */
+export function createAbsentStyleTest(root: Element): (element: Element) => boolean {
+  const source = Array.from(root.querySelectorAll("style"), (sheet) => sheet.textContent).join("\n");
+  if (/\[class\]\s*\{/.test(source)) return () => false;
+  const classNames = new Set(Array.from(source.matchAll(/\.([-\w\u0080-\uffff]+)/g), ([, name]) => name));
+  const refersToSheet = /@import/i.test(source) || root.querySelector("link[rel~=stylesheet i]") !== null;
+  return (element) =>
+    (refersToSheet && element.matches("body")) ||
+    [...element.classList].some((name) => !classNames.has(name) && !OWN_CLASS_PATTERN.test(name));
 }
 
 /** Leaves out conditional rules, such as those for print. Safari before 16.4 cannot construct a sheet, and finds none. */

@@ -1,7 +1,7 @@
 // Draws every character of a text as it is stored. White space decides only the font, and which lines may wrap.
 
 import { normalizeLineSeparators } from "./characters.js";
-import { countColumns, selectTabLayout, type TabLayout } from "./columns.js";
+import { countColumns, findTabStop, selectTabLayout, type TabLayout } from "./columns.js";
 import { createElement } from "./elements.js";
 import { findDirection, hasRightToLeftText } from "./grammar.js";
 
@@ -19,9 +19,11 @@ export function renderText(text: string, isCode = false): HTMLElement {
   const lines = normalizeLineSeparators(text).match(/.*\n|.+/g) ?? [];
   const fixedLines = isCode ? lines.map(() => true) : findFixedLines(lines);
   const tabLayout = selectTabLayout(lines, isCode);
-  const elements = lines.map((line, index) =>
-    fixedLines[index] ? renderRow(line, tabLayout, isCode) : createElement("div", {}, [line]),
-  );
+  const elements = lines.map((line, index) => {
+    if (!fixedLines[index]) return createElement("div", {}, [line]);
+    const isStacked = tabLayout === "lines" && line.trimEnd().includes("\t");
+    return isStacked ? renderStackedRow(line) : renderRow(line, tabLayout, isCode);
+  });
   if (!fixedLines.includes(true)) return createElement("div", { className: "tpir-text" }, elements);
   // A diagram or table without a right-to-left letter was aligned from the left, whatever the record's language.
   const dir = findDirection(text) && !hasRightToLeftText(text) ? "ltr" : "";
@@ -59,12 +61,24 @@ function isOnPage(offset: number): boolean {
   return offset >= 0 && offset <= PAGE_COLUMN_COUNT;
 }
 
+/** Gives each field of `line` a line of its own, so that none is in a column with a field of another row. */
+function renderStackedRow(line: string): HTMLElement {
+  const fields = line.split(/(?=\t)/).map((field) => {
+    const tabs = field.startsWith("\t") ? [createElement("span", { className: "cell gap tab" }, ["\t"])] : [];
+    return createElement("div", { className: "row" }, [
+      ...tabs,
+      createElement("span", { className: "cell last" }, [field.slice(tabs.length)]),
+    ]);
+  });
+  return createElement("div", { className: "stack" }, fields);
+}
+
 /** Each cell is a box at its stored column, which neither a fallback font nor the bidirectional algorithm can move. */
 function renderRow(line: string, tabLayout: TabLayout, isCode: boolean): HTMLElement {
   const content = line.trimEnd();
   const parts = content.split(GAP_PATTERN);
   const row = createElement("div", { className: "row" });
-  let [column, tabIndex] = [0, 0];
+  let column = 0;
   const appendBox = (className: string, text: string, columnCount: number): HTMLElement => {
     const box = row.appendChild(createElement("span", { className: `cell ${className}`.trim() }, [text]));
     box.style.setProperty("--column-count", String(columnCount));
@@ -75,7 +89,7 @@ function renderRow(line: string, tabLayout: TabLayout, isCode: boolean): HTMLEle
     if (index % 2 === 1) {
       for (const gap of part.match(/\t|[^\t]+/g) ?? []) {
         if (gap !== "\t") appendBox("gap", gap, countColumns(gap));
-        else appendBox(tabLayout.showsTabs ? "gap tab" : "gap", gap, tabLayout.findStop(column, tabIndex++) - column);
+        else appendBox(tabLayout === "visible-stops" ? "gap tab" : "gap", gap, findTabStop(column) - column);
       }
     } else if (index === parts.length - 1 && index > 0 && !isCode) {
       appendBox("last", part, Math.min(countColumns(part), LAST_CELL_COLUMN_COUNT));

@@ -50,11 +50,16 @@ pub(crate) fn find_markup(value: &[u8]) -> Option<ValueFormat> {
     let text = str::from_utf8(value).ok().filter(|text| serde_json::from_str::<IgnoredAny>(text).is_err())?;
     // The tags of plain text, such as "<your name>", are never closed.
     let is_html = |html: &str| html.contains("</") || html.get(..3).is_some_and(|tag| tag.eq_ignore_ascii_case("<br"));
-    Parser::new_ext(text, Options::ENABLE_TABLES).find_map(|event| match event {
+    // A bullet reads the same in plain text, unless it could be the sign of a number.
+    let precedes_number = |item: &str| item.trim_start()[1..].trim_start().starts_with(char::is_numeric);
+    Parser::new_ext(text, Options::ENABLE_TABLES).into_offset_iter().find_map(|(event, range)| match event {
+        Event::Start(Tag::Item) if text[range.clone()].trim_start().starts_with(['-', '+']) => {
+            precedes_number(&text[range]).then_some(ValueFormat::Markdown)
+        }
         Event::Html(html) | Event::InlineHtml(html) => is_html(&html).then_some(ValueFormat::Html),
         // Plain text has these too.
         Event::Start(
-            Tag::Paragraph | Tag::HtmlBlock | Tag::List(Some(_)) | Tag::Item | Tag::CodeBlock(CodeBlockKind::Indented),
+            Tag::Paragraph | Tag::HtmlBlock | Tag::List(_) | Tag::Item | Tag::CodeBlock(CodeBlockKind::Indented),
         ) => None,
         Event::Start(_) | Event::Code(_) => Some(ValueFormat::Markdown),
         _ => None,
@@ -70,8 +75,17 @@ mod tests {
         let markdown =
             ["# Dose", "Dose\n====", "Take **two**", "Store:\n- 25 °C", "> 8 tablets", "a|b\n-|-\n1|2", "[NHS](/a)"];
         let html = ["<p>Take two</p>", "Take <b>two</b>", "One<BR>two", "<!doctype html>\n<html>\n<h1>Dose</h1>"];
-        let plain =
-            ["", "a < b, c > d", "Dear <your name>", "2*5 ml", "-20 °C", "1. Rest\n\n    2 mg", r#"{"a":"<b>c</b>"}"#];
+        let plain = [
+            "",
+            "a < b, c > d",
+            "Dear <your name>",
+            "2*5 ml",
+            "-20 °C",
+            "1. Rest\n\n    2 mg",
+            "Signs:\n- pain  - fever\n* rash",
+            "-",
+            r#"{"a":"<b>c</b>"}"#,
+        ];
         for (values, expected) in
             [(&markdown[..], Some(ValueFormat::Markdown)), (&html, Some(ValueFormat::Html)), (&plain, None)]
         {
