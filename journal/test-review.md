@@ -132,3 +132,18 @@ except for a part of T3. The fault harness and `cluster/load.rs` have default re
 `cluster/admission.rs`, `cluster/bench.rs`, `cluster/device.rs` and `scripts/check-upgrade`. The three tests would otherwise depend on an idle host,
 and the generator of release 0.3.0 lacks `--decoding-deadline`. T13's strict form is `served_readers_address_reaches_no_trace_log_or_metric`, in
 which only the scan servers log at `trace` level.
+
+## Eight tests that changed after release 0.3.1
+
+A model developer who had written none of these changes compared each with its earlier form.
+
+| Test | Change | Verdict |
+|---|---|---|
+| F134's script | It accepted `decoding_timed_out` as success | Weaker: it passed with a mock whose every lookup was refused so. Such a lookup is now repeated, up to ten times, and three must be found. The mock fails it |
+| F936's script | The same, and it repeated any refusal of the two first lookups for 60 s | Weaker, and restored in the same way. It also deletes files in place of running 0.3.0, which is accepted: a mock that creates the `.locks` directory still shows the bug |
+| F521's script | A reply of 503 from a stalled replica ended the reads | Weaker: a stall at the first read would have skipped the trigger. It now counts only 15 s or more after the first read. The verdict is unchanged |
+| `no_request_follows_a_refusal_before_its_capped_retry_after` | A second lookup may ask the other relay, and half of all requests had to be the first relay's | The rule for each relay is right, but a total does not exclude an early request. The second lookup now must send the first relay nothing, and at most one query. The harness's check for each relay is accepted |
+| `omega 500` | Expected as approximate | The order and the rival's flag are checked as before. But no case still required "Omega-3 500 mg" to be exact, so `omega-3 500` was added |
+| K17's script | HTTP/1.1 in place of HTTP/2 | Stricter: each reply must have status 200. It shows the bug, and its control does not |
+| F642's script | All nodes stop for the upgrade, and a refused lookup is repeated for 60 s in place of 30 s | Accepted: nodes of 0.3.0 no longer work beside new ones. The steps and the verdict are the same. It was read, not run, for lack of a build of 0.3.0 |
+| The editing model, seed 23 | The exempt record is that before the oldest effective edit of the target, not the oldest standing one | Accepted, by reading. It still exempts one record, the one that `docs/editing.md` calls "already as before", and checks more edits. CI runs only seeds 0 to 7, and neither form checks that the exempt record is counted as unchanged |

@@ -14,12 +14,10 @@ import tempfile
 from pathlib import Path
 
 from fixture.cluster import Cluster, run_scenario
-from fixture.scenario import IS_CONTROL, TPIR, SkipError, Verdict, require_condition, wait_until
+from fixture.scenario import IS_CONTROL, TPIR, SkipError, Verdict, repeat_late_lookup, require_condition
 
 USER_ID = 65534
 OLD_FILE_NAMES = ("reader.floor", "reader.floor.lock")
-# A lookup that misses the decoding deadline on a busy host is no failure of the floor.
-ACCEPTED_CODES = ("found", "decoding_timed_out")
 
 
 def check_behavior(cluster: Cluster) -> Verdict:
@@ -34,20 +32,28 @@ def check_behavior(cluster: Cluster) -> Verdict:
         for owned_path in (directory, config_path):
             os.chown(owned_path, USER_ID, USER_ID)
 
-        def look_up_record(user_id: int) -> str:
+        def run_lookup(user_id: int) -> str:
             version = str(cluster.put_record("dose", "500 mg"))
             command = [program, "get", "dose", "--json", "--min-version", version, "--config", config_path]
             result = subprocess.run(command, user=user_id, umask=0o022, capture_output=True, text=True, timeout=90)
             reply = json.loads(result.stdout or "{}")
             return str(reply.get("code", reply.get("status", result.stderr)))
 
-        require_condition(wait_until(lambda: look_up_record(USER_ID) == "found", 60), "the user's first lookup failed")
+        def look_up_record(user_id: int) -> str:
+            return repeat_late_lookup(lambda: run_lookup(user_id))
+
+        def require_lookup(user_id: int) -> None:
+            code = look_up_record(user_id)
+            require_condition(code == "found", f"the first lookup of user {user_id} ended with {code}")
+
+        require_lookup(USER_ID)
         for path in Path(directory).glob("reader.floor*"):
             if path.name not in OLD_FILE_NAMES:
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
-        require_condition(IS_CONTROL or wait_until(lambda: look_up_record(0) == "found", 60), "root's lookup failed")
+        if not IS_CONTROL:
+            require_lookup(0)
         codes = [look_up_record(USER_ID) for _ in range(3)]
-    return any(code not in ACCEPTED_CODES for code in codes), f"the user's lookups ended with {codes}"
+    return any(code != "found" for code in codes), f"the user's lookups ended with {codes}"
 
 
 run_scenario(check_behavior, Cluster())

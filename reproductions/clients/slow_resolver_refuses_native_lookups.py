@@ -9,7 +9,7 @@ import subprocess
 from fixture.cluster import Cluster, run_scenario
 from fixture.mock_resolver import get_resolver_prefix, start_name_server, write_named_config
 from fixture.network_faults import enter_network_namespace, hide_endpoints
-from fixture.scenario import IS_CONTROL, Verdict
+from fixture.scenario import IS_CONTROL, Verdict, repeat_late_lookup
 
 NAME_SERVERS = ["127.0.0.21", "127.0.0.22"]
 
@@ -23,11 +23,16 @@ def check_behavior(cluster: Cluster) -> Verdict:
     cluster.start_and_wait()
     prefix, config_path = get_resolver_prefix(cluster, NAME_SERVERS), write_named_config(cluster)
     subprocess.run([*prefix, "getent", "ahosts", "scan.operator-1.test"], check=True)
-    replies = [cluster.run_lookup("key-1", "--timeout", 60, config_path=config_path, prefix=prefix) for _ in range(3)]
-    outcomes = [(reply.get("code", reply["status"]), reply["elapsed_s"]) for reply in replies]
-    # A lookup that misses the decoding deadline on a busy host has received its answers.
-    has_bug = any(code not in ("found", "decoding_timed_out") for code, _ in outcomes)
-    return has_bug, f"outcomes and seconds of tpir get --timeout 60: {outcomes}"
+    outcomes = []
+
+    def run_lookup() -> str:
+        reply = cluster.run_lookup("key-1", "--timeout", 60, config_path=config_path, prefix=prefix)
+        code: str = reply.get("code", reply["status"])
+        outcomes.append((code, reply["elapsed_s"]))
+        return code
+
+    codes = [repeat_late_lookup(run_lookup) for _ in range(3)]
+    return any(code != "found" for code in codes), f"outcomes and seconds of tpir get --timeout 60: {outcomes}"
 
 
 run_scenario(check_behavior, Cluster())

@@ -18,6 +18,7 @@ from fixture.edit_api import NO_REPLY, EditClient
 from fixture.scenario import IS_CONTROL, Verdict, require_condition
 
 READ_PERMIT_COUNT = 16
+DISK_TIMEOUT_SECONDS = 15
 AUTHOR = "author-on-the-bad-sector"
 FAULT_SOURCE = r"""
 #define _GNU_SOURCE
@@ -71,10 +72,12 @@ def run_hung_reads(cluster: Cluster) -> Verdict:
     cluster.put_records("before-reads", 3)
 
     client = EditClient(cluster, timeout_seconds=1)
+    earliest_handover = time.monotonic() + DISK_TIMEOUT_SECONDS
     for _ in range(READ_PERMIT_COUNT - IS_CONTROL):
         status, reply = client.send_request(cluster.publishers.index(leader), "/v1/history", {"key": "dose"})
         # The reads take as long as the disk monitor's timeout, so the last ones may follow the handover.
-        if status == 503 and cluster.read_metric(leader, "tpir_publisher_disk_stalled"):
+        is_handover_due = time.monotonic() >= earliest_handover
+        if status == 503 and is_handover_due and cluster.read_metric(leader, "tpir_publisher_disk_stalled"):
             break
         require_condition(status == NO_REPLY, f"the read of the history did not time out: {status} {reply}")
     time.sleep(20)

@@ -26,7 +26,8 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 58] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 59] = [
+    ("omega-3 500", "Omega-3 500 mg", "Omega-3 1 500 mg"),
     ("warfarin 2\u{60C}5 mg", "Warfarin 2.5 mg", "Warfarin 5 mg"),
     ("warfarin 5 mg", "Warfarin 5 mg", "Warfarin 0\u{60C}5 mg"),
     ("plasma B -ve", "Plasma B-", "Plasma B+"),

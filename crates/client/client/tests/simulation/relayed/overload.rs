@@ -37,10 +37,14 @@ fn no_request_follows_a_refusal_before_its_capped_retry_after() {
         assert!(refusal.reason == RefusalReason::Overloaded && refusal.retry_after >= Some(delay), "{refusal:?}");
         let (retry_time, url) = (client.now + delay, client.relay_requests[0].url.clone());
         assert!(client.relay_requests.iter().all(|request| request.url == url) && client.list_queries().len() <= 1);
+        let first_request_count = client.relay_requests.len();
         // The next lookup may try the other relay, which refuses it too.
         assert_eq!(client.run_lookup(&generate_key(1)).unwrap_err().reason, RefusalReason::Overloaded);
+        let later_requests = &client.relay_requests[first_request_count..];
+        assert!(later_requests.iter().all(|request| request.url != url));
+        assert!(later_requests.iter().filter(|request| request.body.is_some()).count() <= 1);
+        assert_eq!(later_requests.len(), first_request_count);
         let request_count = client.relay_requests.len();
-        assert_eq!(client.relay_requests.iter().filter(|request| request.url == url).count(), request_count / 2);
         for (time, expects_request) in [(retry_time - Duration::from_millis(1), false), (retry_time, true)] {
             client.now = time;
             assert_eq!(client.run_lookup(&generate_key(1)).unwrap_err().reason, RefusalReason::Overloaded);
