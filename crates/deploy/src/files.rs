@@ -37,6 +37,15 @@ pub(crate) fn append_config(path: &Path, text: &str) -> Result<()> {
     write_text(path, &format!("{}\n{text}", read_text(path)?), FileMode::Public)
 }
 
+/// Returns whether `path` had to be written.
+pub(crate) fn update_text(path: &Path, text: &str, mode: FileMode) -> Result<bool> {
+    let is_outdated = fs::read(path).ok().is_none_or(|bytes| bytes != text.as_bytes());
+    if is_outdated {
+        write_text(path, text, mode)?;
+    }
+    Ok(is_outdated)
+}
+
 /// Replaces `path` atomically. A replaced file keeps its owner, so root can renew a service account's key.
 pub(crate) fn write_text(path: &Path, text: &str, mode: FileMode) -> Result<()> {
     let write_content = |file: &mut File| {

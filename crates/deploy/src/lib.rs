@@ -1,5 +1,7 @@
 //! Creating the keys, configuration files and data directories of a deployment. See `docs/deployment.md`.
 
+mod addresses;
+pub mod apply;
 pub mod authority;
 mod benchmark_chain;
 mod files;
@@ -46,6 +48,8 @@ pub mod file_names {
     pub const NODE_CONFIG: &str = "config.toml";
     pub const NODE_KEY: &str = "node.key";
     pub const PREVIOUS_CERTIFICATE: &str = "previous.crt";
+    pub const PUBLIC_CERTIFICATE: &str = "public.crt";
+    pub const PUBLIC_KEY_FILE: &str = "public.key";
     pub const RELAY_KEY_DIRECTORY: &str = "relays";
     pub const ROOT_KEY: &str = "root.key";
     pub const SIGNING_KEY: &str = "signing.key";

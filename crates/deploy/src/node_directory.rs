@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tpir_protocol::browser_url::parse_host;
 use tpir_protocol::deployment::Deployment;
 use tpir_server_runtime::NodeConfig;
@@ -54,15 +54,15 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
     }?;
     let signing_key =
         is_publisher.then(|| read_text(&options.certificate.key_directory.join(SIGNING_KEY))).transpose()?;
-    let identity_files = IdentityFiles { certificate_file: NODE_CERTIFICATE.into(), key_file: NODE_KEY.into() };
-    let config = options.role.into_config(
-        NodeConfig {
-            metrics_listen: options.metrics_listen,
-            plaintext_listen: options.plaintext_listen,
-            ..NodeConfig::new(options.listen, DEPLOYMENT.into(), identity_files)
-        },
-        &deployment,
-    )?;
+    if let RoleOptions::Publisher { replica_index, .. } = options.role {
+        let replica_count = deployment.publishers.len();
+        ensure!(replica_index < replica_count, "replica index {replica_index} must be below {replica_count}");
+    }
+    let config = options.role.into_config(NodeConfig {
+        metrics_listen: options.metrics_listen,
+        plaintext_listen: options.plaintext_listen,
+        ..create_node_config(options.listen)
+    })?;
 
     create_empty_directory(directory)?;
     write_identity(directory, &identity)?;
@@ -73,6 +73,12 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
     write_text(&directory.join(CA_CERTIFICATE), &ca_certificate_pem, FileMode::Public)?;
     write_toml(&directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
     write_toml(&directory.join(NODE_CONFIG), &config, FileMode::Public)
+}
+
+/// Returns the `[node]` table that names the files of a node directory.
+pub(crate) fn create_node_config(listen: SocketAddr) -> NodeConfig {
+    let identity_files = IdentityFiles { certificate_file: NODE_CERTIFICATE.into(), key_file: NODE_KEY.into() };
+    NodeConfig::new(listen, DEPLOYMENT.into(), identity_files)
 }
 
 /// Replaces the key and certificate in a node directory. A running node loads them on SIGHUP. The old certificate

@@ -5,14 +5,16 @@ use std::path::Path;
 use anyhow::Result;
 use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::validate_browser_urls;
-use tpir_protocol::deployment::{OperatorDescriptor, split_address};
+use tpir_protocol::deployment::OperatorDescriptor;
 
+use crate::addresses::list_operator_hosts;
 use crate::authority::CertificateAuthority;
 use crate::file_names::DESCRIPTOR;
 use crate::files::{FileMode, create_empty_directory, write_toml};
 use crate::keys::write_authority;
 
 /// The fields of an [`OperatorDescriptor`] that the operator chooses.
+#[derive(Clone)]
 pub struct OperatorOptions {
     pub id: OperatorId,
     pub name: String,
@@ -21,19 +23,24 @@ pub struct OperatorOptions {
     pub browser_urls: Vec<String>,
 }
 
+impl OperatorOptions {
+    /// Validates the addresses and URLs.
+    pub(crate) fn into_descriptor(self, ca_certificate_pem: String) -> Result<OperatorDescriptor> {
+        let Self { id, name, mirror_address, endpoints, mut browser_urls } = self;
+        for url in &mut browser_urls {
+            url.truncate(url.trim_end_matches('/').len());
+        }
+        let descriptor = OperatorDescriptor { id, name, mirror_address, endpoints, browser_urls, ca_certificate_pem };
+        validate_browser_urls(std::slice::from_ref(&descriptor))?;
+        list_operator_hosts(&descriptor)?;
+        Ok(descriptor)
+    }
+}
+
 /// Writes a new CA and the descriptor into `key_directory`, which must be absent or empty.
 pub fn create_operator(key_directory: &Path, options: OperatorOptions) -> Result<OperatorDescriptor> {
-    let OperatorOptions { id, name, mirror_address, endpoints, mut browser_urls } = options;
-    for address in endpoints.iter().chain([&mirror_address]) {
-        split_address(address)?;
-    }
-    for url in &mut browser_urls {
-        url.truncate(url.trim_end_matches('/').len());
-    }
-    let authority = CertificateAuthority::generate(&format!("tpir operator {id}"))?;
-    let ca_certificate_pem = authority.certificate_pem().into();
-    let descriptor = OperatorDescriptor { id, name, mirror_address, endpoints, browser_urls, ca_certificate_pem };
-    validate_browser_urls(std::slice::from_ref(&descriptor))?;
+    let authority = CertificateAuthority::generate(&format!("tpir operator {}", options.id))?;
+    let descriptor = options.into_descriptor(authority.certificate_pem().into())?;
     create_empty_directory(key_directory)?;
     write_authority(key_directory, &authority)?;
     write_toml(&key_directory.join(DESCRIPTOR), &descriptor, FileMode::Public)?;

@@ -10,11 +10,12 @@ use tpir_protocol::deployment::{Deployment, OperatorDescriptor, split_address};
 use tpir_server_runtime::PeerVerifier;
 use tpir_table::{RootChain, TableId};
 
+use crate::addresses::list_owner_hosts;
 use crate::authority::CertificateAuthority;
-use crate::file_names::EDITOR_CONFIG;
+use crate::file_names::{DEPLOYMENT, EDITOR_CONFIG};
 use crate::files::{FileMode, create_empty_directory, write_toml};
 use crate::keys::write_authority;
-use crate::root::{RootSigner, generate_key};
+use crate::root::{RootSigner, generate_key, update_editor_config};
 
 const FIRST_EDITOR_NAME: &str = "admin";
 
@@ -38,6 +39,7 @@ pub fn create_owner(
         relay_ca_certificate_pem: None,
         operators,
     };
+    list_owner_hosts(&deployment.publishers, &[])?;
     validate_deployment(&deployment)?;
     let editor_config = deployment.to_editor_config(tpir_publisher::generate_editor_token(FIRST_EDITOR_NAME)?);
 
@@ -57,12 +59,26 @@ pub fn update_deployment(mut signer: RootSigner, operators: Vec<OperatorDescript
     signer.commit()
 }
 
-pub(crate) fn validate_deployment(deployment: &Deployment) -> Result<()> {
-    let ids: Vec<_> = deployment.operators.iter().map(|operator| operator.id.get()).collect();
+/// Replaces the publishers' addresses in the deployment file and in `editor.toml`. No root document lists them.
+pub(crate) fn set_publishers(key_directory: &Path, publishers: Vec<String>) -> Result<()> {
+    let deployment = Deployment { publishers, ..tpir_files::load_toml(&key_directory.join(DEPLOYMENT))? };
+    validate_deployment(&deployment)?;
+    // The deployment file is written last, so that an interrupted change is repeated.
+    update_editor_config(key_directory, &deployment)?;
+    write_toml(&key_directory.join(DEPLOYMENT), &deployment, FileMode::Public)
+}
+
+pub(crate) fn check_operator_ids(operators: &[OperatorDescriptor]) -> Result<()> {
+    let ids: Vec<_> = operators.iter().map(|operator| operator.id.get()).collect();
     ensure!(
         ids.iter().copied().eq(OperatorId::all().map(OperatorId::get)),
         "expected one descriptor for each operator id from 1 to 7, got {ids:?}"
     );
+    Ok(())
+}
+
+pub(crate) fn validate_deployment(deployment: &Deployment) -> Result<()> {
+    check_operator_ids(&deployment.operators)?;
     let operator_addresses =
         deployment.operators.iter().flat_map(|operator| operator.endpoints.iter().chain([&operator.mirror_address]));
     let mut addresses = HashSet::new();

@@ -7,14 +7,14 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tpir_device::DeviceName;
-use tpir_files::load_config;
+use tpir_files::load_settings;
 use tpir_kernel::Kernel;
-use tpir_protocol::deployment::{Deployment, split_address};
 use tpir_protocol::feed::Shard;
 use tpir_relay::RelaySettings;
 use tpir_scan::ScanSettings;
 use tpir_server_runtime::NodeConfig;
 
+use crate::addresses::parse_advertised_address;
 use crate::file_names::{DATA_DIRECTORY, SIGNING_KEY};
 
 /// Long enough for busy clients and the operator's other scan servers to learn of a drain.
@@ -86,11 +86,9 @@ impl RoleOptions {
         }
     }
 
-    pub(crate) fn into_config(self, node: NodeConfig, deployment: &Deployment) -> Result<RoleConfig> {
+    pub(crate) fn into_config(self, node: NodeConfig) -> Result<RoleConfig> {
         Ok(match self {
             Self::Publisher { replica_index, data_directory } => {
-                let replica_count = deployment.publishers.len();
-                ensure!(replica_index < replica_count, "replica index {replica_index} must be below {replica_count}");
                 let data_directory = data_directory.unwrap_or(DATA_DIRECTORY.into());
                 RoleConfig::Publisher(tpir_publisher::Config::new(
                     node,
@@ -110,7 +108,7 @@ impl RoleOptions {
                     node.listen
                 );
                 let public_address = advertised_address.unwrap_or(node.listen.to_string());
-                split_address(&public_address)?;
+                parse_advertised_address(&public_address)?;
                 let scan = ScanSettings {
                     shard,
                     thread_count,
@@ -145,10 +143,20 @@ pub enum RoleConfig {
 impl RoleConfig {
     pub fn load(role: Role, path: &Path) -> Result<Self> {
         Ok(match role {
-            Role::Publisher => Self::Publisher(load_config(path)?),
-            Role::Mirror => Self::Mirror(load_config(path)?),
-            Role::Scan => Self::Scan(load_config(path)?),
-            Role::Relay => Self::Relay(load_config(path)?),
+            Role::Publisher => Self::Publisher(load_settings(path)?),
+            Role::Mirror => Self::Mirror(load_settings(path)?),
+            Role::Scan => Self::Scan(load_settings(path)?),
+            Role::Relay => Self::Relay(load_settings(path)?),
+        })
+    }
+
+    /// Leaves relative paths as they are.
+    pub(crate) fn from_table(role: Role, table: toml::Table) -> Result<Self> {
+        Ok(match role {
+            Role::Publisher => Self::Publisher(table.try_into()?),
+            Role::Mirror => Self::Mirror(table.try_into()?),
+            Role::Scan => Self::Scan(table.try_into()?),
+            Role::Relay => Self::Relay(table.try_into()?),
         })
     }
 

@@ -139,10 +139,8 @@ pub(crate) fn write_public_files(key_directory: &Path, deployment: &Deployment, 
 
 /// Writes `client.toml` last, so that its serial shows whether the files are complete.
 fn write_derived_files(key_directory: &Path, deployment: &Deployment, document: &RootDocument) -> Result<()> {
-    let editor_path = key_directory.join(EDITOR_CONFIG);
-    if !document.revoked_node_keys.is_empty() && editor_path.exists() {
-        let token = tpir_files::load_toml::<EditorConfig>(&editor_path)?.token;
-        write_toml(&editor_path, &deployment.to_editor_config(token), FileMode::Secret)?;
+    if !document.revoked_node_keys.is_empty() {
+        update_editor_config(key_directory, deployment)?;
     }
     let client_config = deployment.to_client_config(Some("client.floor".into()));
     if deployment.relay_ca_certificate_pem.is_some() {
@@ -153,6 +151,16 @@ fn write_derived_files(key_directory: &Path, deployment: &Deployment, document: 
         )?;
     }
     write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)
+}
+
+/// Keeps the token. Does nothing if the file has been moved away.
+pub(crate) fn update_editor_config(key_directory: &Path, deployment: &Deployment) -> Result<()> {
+    let path = key_directory.join(EDITOR_CONFIG);
+    if !path.exists() {
+        return Ok(());
+    }
+    let token = tpir_files::load_toml::<EditorConfig>(&path)?.token;
+    write_toml(&path, &deployment.to_editor_config(token), FileMode::Secret)
 }
 
 pub(crate) fn generate_key() -> SigningKey {

@@ -27,7 +27,7 @@ pub struct SuspensionResult {
 /// configuration is at `config_path`.
 pub async fn send_suspension(config_path: &Path, suspension: &Suspension) -> Result<Vec<SuspensionResult>> {
     ensure!(suspension.is_valid(), "suspend at most {MAX_FAULT_COUNT} operators, for at most 7 days");
-    let config: tpir_publisher::Config = tpir_files::load_config(config_path)?;
+    let config: tpir_publisher::Config = tpir_files::load_settings(config_path)?;
     let deployment = tpir_publisher::fetch_owner_deployment(&config).await?;
     let (identity, revocations) = (Identity::load(&config.node.identity)?, Revocations::from(&deployment));
     let send_to_operator = async |operator: &OperatorDescriptor| -> Result<Vec<SuspensionResult>> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tpir_files::load_config;
+use tpir_files::load_settings;
 
 use crate::runtime::{block_on, run_as_server};
 
@@ -18,7 +18,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let tpir_scan::Config { mut node, .. } = load_config(&arguments.config)?;
+    let tpir_scan::Config { mut node, .. } = load_settings(&arguments.config)?;
     node.listen.set_port(arguments.port);
     (node.metrics_listen, node.plaintext_listen, node.drain_seconds) = (None, None, 0);
     Ok(run_as_server(|| block_on(tpir_bench::control_server::serve_padding(&node))))

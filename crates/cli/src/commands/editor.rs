@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use tpir_editor::{ApiClient, ApiError};
-use tpir_files::load_config;
+use tpir_files::load_settings;
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::{CredentialRequest, EditorQuota, ErrorCode, compute_value_hash};
 use tpir_protocol::scope::KeyScope;
@@ -72,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     | Arguments::Revoke { owner, .. }
     | Arguments::Quota { owner, .. }
     | Arguments::List { owner }) = &arguments;
-    let config: tpir_publisher::Config = load_config(&owner.config)?;
+    let config: tpir_publisher::Config = load_settings(&owner.config)?;
     let deployment = crate::runtime::block_on(tpir_publisher::fetch_owner_deployment(&config))?;
     let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
     run_editor_task(async {

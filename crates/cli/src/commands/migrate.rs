@@ -34,12 +34,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
         Arguments::Publisher { config, source_directories, row_bytes } => {
             let (config, options) =
-                (tpir_files::load_config(&config)?, MigrationOptions { source_directories, row_bytes });
+                (tpir_files::load_settings(&config)?, MigrationOptions { source_directories, row_bytes });
             let report = migrate_table(&config, &options, || block_on(fetch_existing_manifests(&config)))?;
             println!("{}", describe_migration(&report));
         }
         Arguments::Mirror { config } => {
-            let config: tpir_mirror::Config = tpir_files::load_config(&config)?;
+            let config: tpir_mirror::Config = tpir_files::load_settings(&config)?;
             let version = block_on(tpir_migration::prepare_mirror(&config.node, &config.data_directory))?;
             println!("Downloaded version {version}. The mirror switches to it when it starts with this release.");
         }

@@ -1,4 +1,5 @@
 //! One module for each subcommand, exporting `Arguments` and `run`.
+pub mod apply;
 pub mod bench;
 pub mod bench_control;
 pub mod check;

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use tpir_deploy::apply::apply_operator_file;
 use tpir_deploy::{CertificateOptions, OperatorOptions, Role, create_operator, file_names, install_benchmark_chain};
 use tpir_pir::OperatorId;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
+    /// Create or update the keys, the descriptor and every node directory that an operator's file describes.
+    Apply(super::apply::Arguments),
     /// Generate the operator's CA and its public descriptor.
     Init {
         /// The key directory to create.
@@ -48,6 +51,7 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments {
+        Arguments::Apply(arguments) => arguments.run(apply_operator_file)?,
         Arguments::Init { key_directory, id, name, mirror_address, endpoints, browser_urls } => {
             let id = OperatorId::new(id)?;
             create_operator(&key_directory, OperatorOptions { id, name, mirror_address, endpoints, browser_urls })?;

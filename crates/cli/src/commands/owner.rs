@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tpir_bench::load::options::parse_operator;
+use tpir_deploy::apply::apply_owner_file;
 use tpir_deploy::{
     RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, publish_root,
     read_retirement_position, send_suspension, set_relay_urls, update_deployment,
@@ -21,6 +22,14 @@ use crate::runtime::block_on;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
+    /// Create or update the keys, the public files and every node directory that the owner's file describes.
+    Apply {
+        #[command(flatten)]
+        apply: super::apply::Arguments,
+        /// Sign a root document with this key if the operators' descriptors have changed.
+        #[arg(long = "root-key", value_name = "FILE")]
+        root_key_file: Option<PathBuf>,
+    },
     /// Generate the owner's keys, deployment.toml, client.toml and editor.toml from seven descriptors.
     Init {
         /// The addresses of the publisher replicas, normally five, in replica order.
@@ -154,6 +163,9 @@ fn parse_position(text: &str) -> Result<Position> {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
+        Arguments::Apply { apply, root_key_file } => {
+            apply.run(|path| apply_owner_file(path, root_key_file.as_deref()))?;
+        }
         Arguments::Init { publishers, key_directory, descriptors } => {
             create_owner(&key_directory, publishers, descriptors.load_descriptors()?)?;
             let [deployment, client_config, root_key] =

@@ -12,7 +12,7 @@ const MIRROR_IO_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The node's configuration, as written by `tpir node create`.
+    /// The node's configuration, the config.toml of its node directory.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }

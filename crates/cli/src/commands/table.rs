@@ -76,7 +76,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn run_recover(config: &Path, accepted_version: Option<u64>) -> Result<()> {
-    let stall = block_on(request_recovery(&tpir_files::load_config(config)?, accepted_version))?;
+    let stall = block_on(request_recovery(&tpir_files::load_settings(config)?, accepted_version))?;
     match (stall, accepted_version) {
         (None, None) => println!("no leader is waiting for mirrors"),
         (None, Some(_)) => bail!("no leader is waiting for mirrors, so nothing was overridden"),
@@ -99,7 +99,7 @@ fn run_create(config: &Path, editor_configs: &[PathBuf], source: &TableSource) -
     let load_token = |path: &PathBuf| Ok(tpir_files::load_config::<EditorConfig>(path)?.token);
     let editor_tokens = editor_configs.iter().map(load_token).collect::<Result<_>>()?;
     let Manifest { matrices, max_value_bytes, .. } =
-        source.create_table(&tpir_files::load_config(config)?, editor_tokens)?;
+        source.create_table(&tpir_files::load_settings(config)?, editor_tokens)?;
     let MatrixManifest { record_count, record_bytes, geometry, .. } = matrices.records;
     println!(
         "created version 1: {record_count} records (credentials included) in {} rows of {} bytes, \

@@ -1,6 +1,7 @@
 //! The `tpir` binary end to end, with every node in its own process.
 
 mod admission;
+mod apply;
 mod bad_input;
 mod bench;
 mod certificate_expiry;

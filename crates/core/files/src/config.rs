@@ -3,7 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use toml::de::DeTable;
 use tpir_protocol::deployment::{ClientConfig, EditorConfig};
+
+use crate::environment::{ReadVariable, expand_table};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -27,19 +30,39 @@ pub fn resolve_path(path: &mut PathBuf, base_directory: &Path) {
 
 /// Parses the file at `path` and resolves the paths in it.
 pub fn load_config<T: DeserializeOwned + ResolvePaths>(path: &Path) -> Result<T, ConfigError> {
-    let mut config: T = load_toml(path)?;
-    config.resolve_paths(path.parent().unwrap_or(Path::new("")));
-    Ok(config)
+    load_toml(path).map(|config| resolve_all_paths(config, path))
+}
+
+/// Like [`load_config`], and replaces each `${NAME}` in a string with that environment variable. Only for a file that its
+/// user writes, since another party's file could reveal the environment.
+pub fn load_settings<T: DeserializeOwned + ResolvePaths>(path: &Path) -> Result<T, ConfigError> {
+    parse_file(path, Some(&|name| std::env::var(name).ok())).map(|config| resolve_all_paths(config, path))
 }
 
 /// Parses the file at `path` as it is.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    parse_file(path, None)
+}
+
+fn resolve_all_paths<T: ResolvePaths>(mut config: T, path: &Path) -> T {
+    config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+    config
+}
+
+fn parse_file<T: DeserializeOwned>(path: &Path, read_variable: Option<ReadVariable>) -> Result<T, ConfigError> {
     let text = std::fs::read_to_string(path).map_err(|source| ConfigError::Read { path: path.into(), source })?;
-    toml::from_str(&text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
+    let create_error = |offset: usize, message: &str| {
         let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        ConfigError::Parse { path: path.into(), line_number, message: error.message().into() }
-    })
+        ConfigError::Parse { path: path.into(), line_number, message: message.into() }
+    };
+    let convert_error =
+        |error: toml::de::Error| create_error(error.span().map_or(0, |span| span.start), error.message());
+    let mut table = DeTable::parse(&text).map_err(convert_error)?;
+    if let Some(read_variable) = read_variable {
+        expand_table(table.get_mut(), read_variable)
+            .map_err(|error| create_error(error.span().start, error.get_ref()))?;
+    }
+    T::deserialize(toml::Deserializer::from(table)).map_err(convert_error)
 }
 
 impl ResolvePaths for ClientConfig {

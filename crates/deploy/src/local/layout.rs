@@ -16,9 +16,9 @@ use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::feed::Shard;
 use tpir_server_runtime::Limits;
 
-use super::{CLUSTER_FILE, Cluster, Process};
+use super::{Cluster, Process};
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, RELAY_KEY_DIRECTORY};
-use crate::files::{FileMode, append_config, read_text, write_text, write_toml};
+use crate::files::{FileMode, append_config, read_text, write_text};
 use crate::{
     CertificateOptions, NodeOptions, OperatorOptions, RelaySettings, Role, RoleOptions, create_node_directory,
     create_operator, create_owner, install_benchmark_chain, set_relay_urls,
@@ -75,8 +75,7 @@ impl Cluster {
                     process.load_config()?.initialize_data_directory()?;
                 }
                 move_entries(&staging_directory, directory)?;
-                let cluster = Self { directory: directory.into(), processes, _port_reservation: Vec::new() };
-                write_toml(&directory.join(CLUSTER_FILE), &cluster, FileMode::Public)
+                Self::save(directory, processes)
             },
         );
         fs::remove_dir_all(&staging_directory)?;

@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::files::{FileMode, write_toml};
+
 pub use layout::ClusterOptions;
 pub use lifecycle::Launcher;
 pub use process::Process;
@@ -32,6 +34,12 @@ pub struct Cluster {
 impl Cluster {
     pub fn exists(directory: &Path) -> bool {
         directory.join(CLUSTER_FILE).exists()
+    }
+
+    /// Records `processes`, whose node directories are in `directory`, as a cluster.
+    pub(crate) fn save(directory: &Path, processes: Vec<Process>) -> Result<()> {
+        let cluster = Self { directory: directory.into(), processes, _port_reservation: Vec::new() };
+        write_toml(&directory.join(CLUSTER_FILE), &cluster, FileMode::Public)
     }
 
     pub fn open(directory: &Path) -> Result<Self> {

@@ -1,0 +1,284 @@
+//! `tpir operator apply` and `tpir owner apply`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use tpir_deploy::local::Cluster;
+use tpir_fixtures::files::read_files;
+use tpir_fixtures::{fetch_metric, wait_until};
+use tpir_protocol::deployment::{Deployment, EditorConfig};
+
+use crate::fixture::{Fixture, get_repository_path};
+
+/// Stops the nodes that `--start` started in this directory.
+struct NodesGuard(PathBuf);
+
+impl Drop for NodesGuard {
+    fn drop(&mut self) {
+        Cluster::open(&self.0).iter().for_each(|cluster| cluster.stop().unwrap());
+    }
+}
+
+/// Returns the TOML example of the manual that starts with the comment `# NAME`.
+fn read_example(name: &str) -> String {
+    let manual = fs::read_to_string(get_repository_path("docs/deployment.md")).unwrap();
+    manual.split_once(&format!("```toml\n# {name}\n")).unwrap().1.split_once("```").unwrap().0.into()
+}
+
+fn write_certificate(fixture: &Fixture, directory: &str, host_name: &str, expiry_year: i32) {
+    let (key, mut parameters) =
+        (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::new([host_name.into()]).unwrap());
+    parameters.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
+    fs::create_dir_all(fixture.get_path(directory)).unwrap();
+    fixture.write_file(&format!("{directory}/fullchain.pem"), parameters.self_signed(&key).unwrap().pem());
+    fixture.write_file(&format!("{directory}/privkey.pem"), key.serialize_pem());
+}
+
+/// Applies the manual's examples in the directories `1` to `7` and `owner`. No node starts.
+fn apply_examples() -> Fixture {
+    let fixture = Fixture::new();
+    fs::create_dir_all(fixture.get_path("owner/descriptors")).unwrap();
+    for id in 1..=7 {
+        write_certificate(&fixture, &id.to_string(), &format!("*.operator-{id}.example"), 3000);
+        let text = read_example("operator.toml").replace("north.", &format!("operator-{id}."));
+        fixture.write_file(&format!("{id}/operator.toml"), text.replace("id = 1", &format!("id = {id}")));
+        assert_eq!(fixture.run_command(&format!("operator apply {id}/operator.toml")), b"");
+        send_descriptor(&fixture, id);
+    }
+    fixture.write_file("owner/owner.toml", read_example("owner.toml"));
+    fixture.run_command("owner apply owner/owner.toml");
+    for id in 1..=7 {
+        send_deployment(&fixture, id);
+        fixture.run_command(&format!("operator apply {id}/operator.toml"));
+    }
+    fixture
+}
+
+fn send_descriptor(fixture: &Fixture, id: u8) {
+    let descriptor = fixture.read_file(&format!("{id}/keys/descriptor.toml"));
+    fixture.write_file(&format!("owner/descriptors/{id}.toml"), descriptor);
+}
+
+fn send_deployment(fixture: &Fixture, id: u8) {
+    fixture.write_file(&format!("{id}/deployment.toml"), fixture.read_file("owner/keys/deployment.toml"));
+}
+
+#[track_caller]
+fn replace_in_file(fixture: &Fixture, path: &str, old: &str, new: &str) {
+    let text = fixture.read_file(path);
+    assert!(text.contains(old), "{path} lacks {old}");
+    fixture.write_file(path, text.replacen(old, new, 1));
+}
+
+/// Returns the first word of each node's result.
+#[track_caller]
+fn list_results(fixture: &Fixture, command: &str) -> String {
+    let table = String::from_utf8(fixture.run_command(command)).unwrap();
+    Vec::from_iter(table.lines().skip(1).map(|line| line.split_whitespace().nth(2).unwrap())).join(" ")
+}
+
+/// Asserts that `command` is refused after the replacement in `path`, and that it then writes nothing.
+#[track_caller]
+fn assert_refused(fixture: &Fixture, command: &str, path: &str, [old, new, expected_message]: [&str; 3]) {
+    let text = fixture.read_file(path);
+    replace_in_file(fixture, path, old, new);
+    let expected_files = read_files(&fixture.get_path("."));
+    fixture.assert_usage_error(command, expected_message);
+    assert!(read_files(&fixture.get_path(".")) == expected_files, "a file changed after: {new}");
+    fixture.write_file(path, text);
+}
+
+#[test]
+fn applied_files_start_a_deployment_with_relays_and_settings_from_the_environment() {
+    let fixture = Fixture::new();
+    let get_address = |index: u16| fixture.ports.get_address(index);
+    fixture.write_file(
+        "operator.toml",
+        r#"
+        id = "${ID}"
+        name = "Operator ${ID}"
+        key_directory = "keys-${ID}"
+        nodes_directory = "nodes-${ID}"
+        deployment_file = "keys/deployment.toml"
+        mirror.address = "${MIRROR}"
+        scan_servers = [{ name = "scan", address = "${SCAN}", scan.thread_count = "${THREADS}" }]
+        "#,
+    );
+    let apply_operator = |id: u16, options: &str| {
+        let mut command = fixture.create_command(&format!("operator apply operator.toml {options}"));
+        command.env("ID", id.to_string()).env("THREADS", "1");
+        command.env("MIRROR", get_address(10 + id).to_string()).env("SCAN", get_address(20 + id).to_string());
+        command.output().unwrap()
+    };
+    (1..=7).for_each(|id| assert!(apply_operator(id, "").status.success()));
+    assert!(String::from_utf8_lossy(&apply_operator(1, "--start").stderr).contains("without the deployment file"));
+
+    let descriptors = Vec::from_iter((1..=7).map(|id| format!("keys-{id}/descriptor.toml")));
+    let mut text = format!("descriptors = {descriptors:?}\nrelay_defaults.needs_public_certificate = false\n");
+    for index in 0..3 {
+        text += &format!("[[publishers]]\naddress = '{}'\n", get_address(index));
+    }
+    for index in [30, 31] {
+        let [address, metrics_address] = [index, index + 10].map(get_address);
+        text += &format!("[[relays]]\nname = 'relay-{index}'\nurl = 'https://{address}'\n");
+        text += &format!("node.metrics_listen = '{metrics_address}'\nrelay.thread_count = 1\n");
+    }
+    fixture.write_file("owner.toml", text);
+    fixture.run_command("owner apply owner.toml");
+    fixture.run_command(
+        "table create --config nodes/publisher-0/config.toml --editor-config keys/editor.toml --synthetic 10x10",
+    );
+    let _guards = Vec::from_iter((1..=7).map(|id| NodesGuard(fixture.get_path(&format!("nodes-{id}")))));
+    let _guard = NodesGuard(fixture.get_path("nodes"));
+    fixture.assert_usage_error("owner apply owner.toml --start relay-9", "no node named");
+    fixture.run_command("owner apply owner.toml --start relay-30");
+    assert_eq!(Cluster::open(&fixture.get_path("nodes")).unwrap().count_running_processes().unwrap(), 1);
+    fixture.run_command("owner apply owner.toml --start");
+    for id in 1..=7 {
+        let output = apply_operator(id, "--start");
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    for index in [40, 41] {
+        wait_until("the relay has its operators", || {
+            fetch_metric(get_address(index), "tpir_relay_usable_operators") == Some(7.0)
+        });
+    }
+    fixture.write_file("editor.toml", fixture.read_file("keys/editor.toml"));
+    fixture.write_file("client.toml", format!("direct_fallback = false\n{}", fixture.read_file("keys/client.toml")));
+    assert_eq!(fixture.get_value("new", fixture.put_value("new", b"value")), b"value");
+}
+
+#[test]
+fn a_node_reads_its_settings_from_the_environment() {
+    let fixture = apply_examples();
+    let path = "1/nodes/mirror/config.toml";
+    replace_in_file(&fixture, path, "/var/lib/tpir/mirror", "${TPIR_TEST_VOLUME}/mirror");
+    let command = format!("node init mirror --config {path}");
+    fixture.assert_usage_error(&command, "line 2: the environment variable TPIR_TEST_VOLUME is unset");
+    assert!(
+        fixture.create_command(&command).env("TPIR_TEST_VOLUME", fixture.get_path("v")).status().unwrap().success()
+    );
+    assert!(fixture.get_path("v/mirror").is_dir());
+}
+
+#[test]
+fn an_update_changes_only_what_the_file_changes() {
+    let fixture = apply_examples();
+    let (operator_command, owner_command) = ("operator apply 1/operator.toml", "owner apply owner/owner.toml");
+    let expected_files = read_files(&fixture.get_path("."));
+    assert_eq!(list_results(&fixture, operator_command), ["unchanged"; 3].join(" "));
+    assert_eq!(list_results(&fixture, owner_command), ["unchanged"; 7].join(" "));
+    assert!(read_files(&fixture.get_path(".")) == expected_files);
+    for path in ["1/nodes/scan-a/public.key", "1/nodes/mirror/node.key", "owner/nodes/publisher-4/signing.key"] {
+        assert_eq!(fs::metadata(fixture.get_path(path)).unwrap().permissions().mode() & 0o777, 0o600, "{path}");
+    }
+    let is_authority_key = |path: &PathBuf| path.ends_with("ca.key") || path.ends_with("root.key");
+    assert!(
+        !["1/nodes", "owner/nodes"].iter().any(|path| read_files(&fixture.get_path(path)).keys().any(is_authority_key))
+    );
+
+    let expected_key = fixture.read_file("1/nodes/scan-a/node.key");
+    write_certificate(&fixture, "1", "*.operator-1.example", 3001);
+    assert_eq!(list_results(&fixture, operator_command), "unchanged new new");
+    assert_eq!(fixture.read_file("1/nodes/scan-b/public.crt"), fixture.read_file("1/fullchain.pem"));
+    let replica =
+        "scan.max_backlog_ms = 300\n[[scan_servers]]\nname = 'scan-c'\naddress = 'c.operator-1.example:443'\n";
+    fixture.write_file("1/operator.toml", fixture.read_file("1/operator.toml") + replica);
+    assert_eq!(list_results(&fixture, operator_command), "unchanged unchanged changed: created");
+    assert_eq!(fixture.read_file("1/nodes/scan-a/node.key"), expected_key);
+
+    // The descriptor now has a third endpoint.
+    let old_deployment = fixture.read_file("1/deployment.toml");
+    send_descriptor(&fixture, 1);
+    fixture.assert_usage_error(owner_command, "operator 1 has a new descriptor; if that is intended");
+    replace_in_file(&fixture, "owner/owner.toml", "p4.owner", "p5.owner");
+    replace_in_file(&fixture, "owner/owner.toml", "https://relay-b", "https://relay-c");
+    fixture.run_command(&format!("{owner_command} --root-key owner/keys/root.key"));
+    let deployment: Deployment = toml::from_str(&fixture.read_file("owner/nodes/relay-b/deployment.toml")).unwrap();
+    assert_eq!((deployment.verify_root().unwrap().serial, deployment.operators[0].endpoints.len()), (2, 3));
+    let editor_config: EditorConfig = toml::from_str(&fixture.read_file("owner/keys/editor.toml")).unwrap();
+    assert!(editor_config.publishers == deployment.publishers && deployment.publishers[4].starts_with("p5."));
+    assert!(fixture.read_file("owner/keys/client.toml").contains("https://relay-c"));
+    let has_new_certificate = |name| fixture.get_path(&format!("owner/nodes/{name}/previous.crt")).exists();
+    assert_eq!(["relay-a", "relay-b"].map(has_new_certificate), [false, true]);
+
+    send_deployment(&fixture, 1);
+    assert_eq!(list_results(&fixture, operator_command), ["changed:"; 4].join(" "));
+    fixture.write_file("1/deployment.toml", old_deployment);
+    fixture.assert_usage_error(operator_command, "already has 2");
+}
+
+#[test]
+fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
+    let fixture = apply_examples();
+    write_certificate(&fixture, "1/expired", "*.operator-1.example", 2020);
+    write_certificate(&fixture, "1/other", "scan-a.operator-1.example", 3000);
+    let certificate = r#"public_certificate = { certificate_file = "fullchain.pem", key_file = "privkey.pem" }"#;
+    let [expired, other] = ["expired", "other"].map(|name| certificate.replace("= \"", &format!("= \"{name}/")));
+    let (command, name) = ("operator apply 1/operator.toml", r#"name = "scan-b""#);
+    let add_setting = |setting: &str| format!("{name}\n{setting}");
+    let address = r#"address = "scan-b.operator-1.example:443""#;
+    for mistake in [
+        [address, "address = '0.0.0.0:443'", "0.0.0.0 is an address to listen on"],
+        [address, "address = '[::]:443'", ":: is an address to listen on"],
+        [address, "address = '${TPIR_TEST_UNSET}:443'", "TPIR_TEST_UNSET is unset"],
+        [address, "address = '$HOST:443'", "unexpanded variable"],
+        [address, "address = 'scan-a.operator-1.example:443'", "scan-a and scan-b both listen on"],
+        ["mirror.operator-1.example", "Scan-A.operator-2.example.", "operator 1 and operator 2 both use the host"],
+        ["mirror.operator-1.example", "relay-a.owner.example", "operator 1 and the owner both use the host"],
+        [certificate, "", "scan-a has no public certificate"],
+        [certificate, &expired, "fullchain.pem has expired"],
+        [certificate, &other, "the public certificate of scan-b is not valid for scan-b.operator-1.example"],
+        ["\"privkey.pem", "\"other/privkey.pem", "fullchain.pem"],
+        [
+            "browser_urls = [",
+            "browser_urls = ['https://pir.example', ",
+            "no public certificate is valid for pir.example",
+        ],
+        [name, "name = 'scan-a'", "two nodes have the name"],
+        [name, "name = '../keys'", "must consist of ASCII letters"],
+        [name, &add_setting("scan.threads = 1"), "scan_servers[1]: unknown field `threads`"],
+        [name, &add_setting("scan.public_address = 'a:1'"), "`scan.public_address` cannot be set here"],
+        [name, &add_setting("scan.shard = { index = 1, count = 2 }"), "has the shard count 1, but scan-b has 2"],
+        [certificate, &format!("{certificate}\nscan.shard.count = 2"), "no scan server has shard 1 of 2"],
+        ["id = 1", "id = 1\nkey_directory = 'lost'", "was created with other keys"],
+    ] {
+        assert_refused(&fixture, command, "1/operator.toml", mistake);
+    }
+    let edit = ["max_backlog_ms = 400", "max_backlog_ms = 300", "has settings that did not come from this file"];
+    assert_refused(&fixture, command, "1/nodes/scan-b/config.toml", edit);
+    fs::remove_file(fixture.get_path("1/deployment.toml")).unwrap();
+    assert_refused(&fixture, command, "1/operator.toml", ["id = 1", "id = 2", "are those of operator 1"]);
+}
+
+#[test]
+fn a_mistake_in_the_owners_file_is_refused_with_its_cause() {
+    let fixture = apply_examples();
+    let (command, path) = ("owner apply owner/owner.toml", "owner/owner.toml");
+    let text = fixture.read_file(path);
+    let last_publishers = &text[text.find("    { address = \"p2").unwrap()..];
+    let last_publishers = &last_publishers[..last_publishers.find(']').unwrap()];
+    for is_new in [false, true] {
+        if is_new {
+            ["keys", "nodes"]
+                .iter()
+                .for_each(|name| fs::remove_dir_all(fixture.get_path(&format!("owner/{name}"))).unwrap());
+        }
+        for mistake in [
+            [last_publishers, "", "with only 2 of the 3 or more publishers"],
+            ["p0.owner.example", "0.0.0.0", "publishers[0]: cannot advertise"],
+            ["relay-b.owner.example", "mirror.operator-3.example", "operator 3 and the owner both use the host"],
+            ["https://relay-b", "http://relay-b", "must have the form https://"],
+            ["needs_public_certificate = false", "", "relay-a has no public certificate"],
+            ["descriptors/7.toml", "descriptors/6.toml", "one descriptor for each operator"],
+        ] {
+            assert_refused(&fixture, command, path, mistake);
+        }
+        let mistake = ["mirror.operator-2", "mirror.operator-5", "operator 2 and operator 5 both use the host"];
+        assert_refused(&fixture, command, "owner/descriptors/2.toml", mistake);
+    }
+    fixture.write_file(path, format!("allows_few_publishers = true\n{}", text.replace(last_publishers, "")));
+    assert_eq!(list_results(&fixture, command), ["created"; 4].join(" "));
+}

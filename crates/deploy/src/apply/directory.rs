@@ -1,0 +1,173 @@
+//! Bringing node directories up to date. Data directories and valid certificates are left alone.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::Deployment;
+use tpir_server_runtime::has_certificate_expired;
+use tpir_transport::{Identity, IdentityFiles};
+
+use super::Outcome;
+use super::node::NodePlan;
+use super::public_certificate::is_valid_for_host;
+use crate::file_names::{
+    CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE,
+    RELAY_KEY_DIRECTORY, SIGNING_KEY,
+};
+use crate::files::{FileMode, read_text, update_text};
+use crate::local::Process;
+use crate::{CertificateOptions, Role, RoleConfig, renew_certificate};
+
+const CHECKSUM_BYTES: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Created,
+    /// The node must restart.
+    Settings,
+    /// The node must reload its certificates.
+    Certificates,
+    None,
+}
+
+impl Change {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Created => "created",
+            Self::Settings => "changed: restart the node",
+            Self::Certificates => "new certificate: reload the node",
+            Self::None => "unchanged",
+        }
+    }
+}
+
+/// One organisation's directories.
+pub(super) struct Directories {
+    pub key_directory: PathBuf,
+    pub nodes_directory: PathBuf,
+}
+
+impl Directories {
+    /// Fails if an update would discard an edit, or take a node to another deployment or an older root document.
+    /// `deployment` is `None` if it is yet to be created.
+    pub fn check_nodes(&self, plans: &[NodePlan], deployment: Option<&Deployment>) -> Result<()> {
+        for plan in plans {
+            let directory = self.nodes_directory.join(&plan.name);
+            check_config_file(&directory.join(NODE_CONFIG), plan)?;
+            let (ca_path, deployment_path) = (directory.join(CA_CERTIFICATE), directory.join(DEPLOYMENT));
+            let key_directory = self.get_key_directory(plan.role);
+            ensure!(
+                !ca_path.exists() || read_text(&ca_path).ok() == read_text(&key_directory.join(CA_CERTIFICATE)).ok(),
+                "{} was created with other keys than those in {}",
+                directory.display(),
+                key_directory.display()
+            );
+            if let Some(deployment) = deployment.filter(|_| deployment_path.exists()) {
+                let present: Deployment = tpir_files::load_toml(&deployment_path)?;
+                ensure!(
+                    present.table_id == deployment.table_id,
+                    "{} belongs to another deployment",
+                    directory.display()
+                );
+                let [present_serial, serial] = [&present, deployment].map(|file| file.root_chain.get_claimed_serial());
+                ensure!(
+                    present_serial <= serial,
+                    "the deployment file has root document {serial}, but {} already has {present_serial}",
+                    directory.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn update_nodes(
+        self,
+        plans: &[NodePlan],
+        deployment: &Deployment,
+        operator: Option<OperatorId>,
+        mut next_steps: Vec<String>,
+    ) -> Result<Outcome> {
+        let mut nodes = Vec::new();
+        for plan in plans {
+            let directory = self.nodes_directory.join(&plan.name);
+            let change = self.update_node(&directory, plan, deployment)?;
+            nodes.push((Process { name: plan.name.clone(), role: plan.role, operator, directory }, change));
+        }
+        for entry in fs::read_dir(&self.nodes_directory)? {
+            let path = entry?.path();
+            if path.join(NODE_CONFIG).exists() && nodes.iter().all(|(process, _)| process.directory != path) {
+                next_steps.push(format!("The file does not list {}. Stop that node, and delete it.", path.display()));
+            }
+        }
+        Ok(Outcome { nodes_directory: self.nodes_directory, nodes, next_steps })
+    }
+
+    fn get_key_directory(&self, role: Role) -> PathBuf {
+        if role == Role::Relay { self.key_directory.join(RELAY_KEY_DIRECTORY) } else { self.key_directory.clone() }
+    }
+
+    /// Writes `config.toml` last, so that a directory with that file is complete.
+    fn update_node(&self, directory: &Path, plan: &NodePlan, deployment: &Deployment) -> Result<Change> {
+        let (key_directory, is_new) = (self.get_key_directory(plan.role), !directory.join(NODE_CONFIG).exists());
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let update_file = |name: &str, text: &str, mode: FileMode| update_text(&directory.join(name), text, mode);
+        update_file(CA_CERTIFICATE, &read_text(&key_directory.join(CA_CERTIFICATE))?, FileMode::Public)?;
+        let mut has_new_settings = update_file(DEPLOYMENT, &toml::to_string(deployment)?, FileMode::Public)?;
+        if plan.role == Role::Publisher {
+            let signing_key = read_text(&key_directory.join(SIGNING_KEY))?;
+            has_new_settings |= update_file(SIGNING_KEY, &signing_key, FileMode::Secret)?;
+        }
+        let mut has_new_certificate = !has_usable_certificate(directory, plan);
+        if has_new_certificate {
+            let (host_names, validity_days) = (vec![plan.host.clone()], CertificateOptions::DEFAULT_VALIDITY_DAYS);
+            renew_certificate(directory, &CertificateOptions { key_directory, host_names, validity_days })?;
+        }
+        if let Some(certificate) = &plan.public_certificate {
+            has_new_certificate |= update_file(PUBLIC_KEY_FILE, &certificate.key_pem, FileMode::Secret)?;
+            has_new_certificate |= update_file(PUBLIC_CERTIFICATE, &certificate.chain_pem, FileMode::Public)?;
+        }
+        let settings = toml::to_string(&plan.config)?;
+        has_new_settings |= update_file(NODE_CONFIG, &(format_header(&settings) + &settings), FileMode::Public)?;
+        Ok(match (is_new, has_new_settings, has_new_certificate) {
+            (true, _, _) => Change::Created,
+            (_, true, _) => Change::Settings,
+            (_, _, true) => Change::Certificates,
+            _ => Change::None,
+        })
+    }
+}
+
+/// Only a relay is verified under its host.
+fn has_usable_certificate(directory: &Path, plan: &NodePlan) -> bool {
+    let files =
+        IdentityFiles { certificate_file: directory.join(NODE_CERTIFICATE), key_file: directory.join(NODE_KEY) };
+    Identity::load(&files).map(|identity| identity.get_leaf_certificate()).is_ok_and(|certificate| {
+        has_certificate_expired(&certificate).is_ok_and(|has_expired| !has_expired)
+            && (plan.role != Role::Relay || is_valid_for_host(&certificate, &plan.host))
+    })
+}
+
+/// The checksum shows whether `settings` have been edited since.
+fn format_header(settings: &str) -> String {
+    let checksum = hex::encode(&digest(&SHA256, settings.as_bytes()).as_ref()[..CHECKSUM_BYTES]);
+    format!("# Generated from the organisation's file; change that instead. Checksum: {checksum}\n")
+}
+
+/// Accepts a file that is absent, is as it was generated, or already has the planned settings.
+fn check_config_file(path: &Path, plan: &NodePlan) -> Result<()> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let text = read_text(path)?;
+    let is_unedited = text.split_once('\n').is_some_and(|(_, settings)| text.starts_with(&format_header(settings)));
+    let normalize_settings = || anyhow::Ok(toml::to_string(&RoleConfig::from_table(plan.role, text.parse()?)?)?);
+    ensure!(
+        is_unedited || normalize_settings().ok() == Some(toml::to_string(&plan.config)?),
+        "{} has settings that did not come from this file. Move them into it, and delete that {NODE_CONFIG}",
+        path.display()
+    );
+    Ok(())
+}
