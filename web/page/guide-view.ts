@@ -5,6 +5,7 @@ import { renderTitle } from "../src/renderer/title.js";
 import { getElement } from "./dom.js";
 import { closeLinkDialog, openLinkDialog } from "./link-dialog.js";
 import { translation } from "./localization.js";
+import { closeShareDialog, openShareDialog } from "./share-dialog.js";
 
 export interface Guide {
   key: string;
@@ -29,6 +30,7 @@ export function drawGuide(
   else renderTitle(getElement("guide-title"), key);
   getElement("guide-verification").textContent = notice;
   renderTitle(getElement("guide-key"), key);
+  getElement("share").onclick = () => openShareDialog(key);
   const options = { onExternalLink: openLinkDialog, onKeyLink, headingLevel: HEADING_LEVEL, messages: translation };
   const isText = renderRecord(getElement("guide-text"), record, options);
   getElement("guide-binary").hidden = isText;
@@ -37,6 +39,8 @@ export function drawGuide(
 
 export function eraseGuide(): void {
   closeLinkDialog();
+  closeShareDialog();
+  getElement("share").onclick = null;
   for (const id of ["guide-title", "guide-verification", "guide-key", "guide-text"]) getElement(id).replaceChildren();
   getElement("guide-title").removeAttribute("lang");
   URL.revokeObjectURL(downloadLink.href);

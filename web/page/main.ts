@@ -1,4 +1,4 @@
-// Connects the page's controls to the client. No term, key or title enters the URL, the history or the tab's title.
+// Connects the page's controls to the client. It puts no term, key or title in the URL, the history or the tab's title.
 
 import { type Client, type ClientConfig, createClient, type OperationOptions } from "../src/browser.js";
 import { getElement, readMetaJson } from "./dom.js";
@@ -8,6 +8,7 @@ import { drawGuide } from "./guide-view.js";
 import { formatMessage } from "./localization.js";
 import { measureClockOffsetMs } from "./origin-clock.js";
 import { describeResults, showHits } from "./results-view.js";
+import { takeSharedKey } from "./shared-link.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
 
 /** A reader repeats a refused request, which operators see. The longer deadline makes that rare on a slow phone. */
@@ -99,6 +100,20 @@ function followKeyLink(key: string): void {
   void openGuide(key);
 }
 
+/** The key stays in its field, so that the reader can repeat a lookup that was refused. */
+function openSharedLink(): void {
+  const key = takeSharedKey();
+  if (key === undefined) return;
+  clearPage();
+  if (key === null) {
+    showMessage("alert", formatMessage("invalidLink"));
+    return;
+  }
+  void openGuide(key);
+  getElement<HTMLInputElement>("key").value = key;
+  getElement<HTMLDetailsElement>("key-details").open = true;
+}
+
 function connectForm(formId: string, inputId: string, action: (text: string) => Promise<void>): void {
   const form = getElement(formId);
   form.addEventListener("submit", (event) => {
@@ -112,19 +127,28 @@ function connectForm(formId: string, inputId: string, action: (text: string) => 
   if (submittedText !== undefined) void action(submittedText);
 }
 
-/** The browser may keep the document in its back/forward cache, for the device's next user. */
+/** Leaves nothing of this reader for the device's next user, who may also get the document from the back/forward cache. */
 function clearPage(): void {
   currentAction = undefined;
   closeGuides();
   clearResults();
   showMessage("status", "");
   for (const form of document.forms) form.reset();
+  getElement<HTMLDetailsElement>("key-details").open = false;
   // A field's undo history outlasts a reset.
   for (const input of document.querySelectorAll("input")) input.replaceWith(input.cloneNode());
 }
 
+openSharedLink();
+addEventListener("hashchange", openSharedLink);
 connectForm("search-form", "term", searchTitles);
 connectForm("key-form", "key", openGuide);
+getElement("clear").addEventListener("click", () => {
+  clearPage();
+  // Closing a guide moves the focus, and the focus in a field would open a phone's keyboard.
+  getElement("clear").focus();
+  scrollTo(0, 0);
+});
 addEventListener("pagehide", clearPage);
 // Undo would show an erased term to the device's next user.
 addEventListener("beforeinput", (event) => {

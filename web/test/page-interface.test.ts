@@ -184,7 +184,7 @@ describe("the page's interface", () => {
           await reader.page.emulateMediaFeatures([{ name: "prefers-color-scheme", value: "dark" }]);
           await reader.checkAppearance("markdown-dark");
         }
-        await reader.clickElement("#guide-content > button");
+        await reader.clickElement("#guide-content .back");
         assert.equal(await reader.isVisible("#term"), true);
       });
 

@@ -1,0 +1,26 @@
+// A link to a guide has its key in the fragment, which a browser sends to no server.
+
+const FRAGMENT_PREFIX = "#key=";
+
+/** Also encodes the punctuation that a messaging app would leave out of a link, since the rest could be another key. */
+export function createSharedUrl(key: string): string {
+  const encodedKey = encodeURIComponent(key)
+    .replaceAll("%2F", "/")
+    .replace(/[!'()*]|[-./_~]$/g, (character) => `%${character.charCodeAt(0).toString(16).toUpperCase()}`);
+  return location.origin + location.pathname + FRAGMENT_PREFIX + encodedKey;
+}
+
+/**
+ * Removes any fragment from the address, and returns its key. Returns `undefined` if there is no fragment, and `null` if
+ * it is not one of `createSharedUrl`.
+ */
+export function takeSharedKey(): string | null | undefined {
+  const { hash, pathname, search } = location;
+  if (!hash) return undefined;
+  history.replaceState(history.state, "", pathname + search);
+  try {
+    return (hash.startsWith(FRAGMENT_PREFIX) && decodeURIComponent(hash.slice(FRAGMENT_PREFIX.length))) || null;
+  } catch {
+    return null;
+  }
+}
