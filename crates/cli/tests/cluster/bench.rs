@@ -168,18 +168,28 @@ fn browsers_use_only_the_listed_urls_and_stay_until_they_are_evicted() {
 
 #[test]
 fn a_control_moves_the_bytes_of_browsers_without_a_scan() {
-    let fixture = Fixture::with_synthetic_cluster("--browser-tls --relays 0");
+    check_control_bytes(0, "--config scan-1-r0-s0/config.toml");
+}
+
+#[test]
+fn a_relayed_control_moves_the_bytes_of_browsers_without_an_operator() {
+    check_control_bytes(1, "--role relay --config relay-0/config.toml");
+}
+
+fn check_control_bytes(relay_count: usize, server_options: &str) {
+    let fixture = Fixture::with_synthetic_cluster(&format!("--browser-tls --relays {relay_count}"));
     let bench = format!("{BENCH} --browser --rate 20 --duration 2 --max-keys 10");
     let real = fixture.run_json_command(&bench);
     assert_eq!((&real["checked"], &real["wrong"]), (&real["lookups"], &0.into()));
 
-    // All hosts of a local cluster are one, and a control has one port, so one server presents operator 1's chain for all.
+    // All hosts of a local cluster are one, and a control has one port, so one server presents its chain for all.
     let port = fixture.ports.get_address(100).port();
-    let server_command = format!("bench-control --config scan-1-r0-s0/config.toml --port {port}");
+    let server_command = format!("bench-control {server_options} --port {port}");
     let _server = ChildGuard(fixture.create_command(&server_command).spawn().unwrap());
     wait_until("the control server listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
-    let operators = fixture.load_client_config().operators;
-    fixture.write_file("ca.pem", String::from_iter(operators.iter().map(|operator| &*operator.ca_certificate_pem)));
+    let config = fixture.load_client_config();
+    let operator_certificates = config.operators.into_iter().map(|operator| operator.ca_certificate_pem);
+    fixture.write_file("ca.pem", String::from_iter(operator_certificates.chain(config.relay_ca_certificate_pem)));
     let control = fixture.run_json_command(&format!("{bench} --control-port {port} --browser-ca ca.pem"));
     assert_eq!((&control["unchecked"], &control["refused"]), (&control["lookups"], &0.into()));
     // On a busy host, real lookups repeat their queries. The control never does.

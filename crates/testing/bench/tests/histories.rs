@@ -85,6 +85,23 @@ fn edit_with_unknown_outcome_explains_only_its_content_after_its_start() {
 }
 
 #[test]
+fn an_imported_key_changes_once_from_its_listed_to_its_imported_value() {
+    let cases = [
+        (["old", "old", "new"], 0),
+        (["old", "new", "old"], 1),
+        (["new", "old", "new"], 1),
+        (["old", "other", "new"], 1),
+    ];
+    for (values, expected_wrong_count) in cases {
+        let answers = (2..).zip(values).map(|(version, value)| create_answer(version, 1, version, hash_text(value)));
+        let imported_contents = [("k".into(), hash_text("new").unwrap())].into();
+        let verdict =
+            check_history(History { imported_contents, edits: Vec::new(), ..create_history(answers.collect()) });
+        assert_eq!((verdict.checked, verdict.wrong), (3, expected_wrong_count), "{values:?}");
+    }
+}
+
+#[test]
 fn answer_is_stale_more_than_sixty_seconds_after_the_acknowledgment() {
     for (second, stale) in [(70, 0), (71, 1)] {
         let verdict = check_history(create_history(vec![create_answer(0, second, 4, hash_text("old"))]));

@@ -2,12 +2,15 @@
 
 use std::collections::HashMap;
 
-use crate::history::{Content, Edit, EditOutcome, History};
+use crate::history::{Content, Edit, EditOutcome, History, LookupOutcome};
 
+#[derive(Default)]
 pub(super) struct EditLog<'a> {
     /// Version and content of each key's acknowledged edits, in version order.
     acknowledged: HashMap<&'a str, Vec<(u64, Content)>>,
     unknown: HashMap<&'a str, Vec<&'a Edit>>,
+    /// The lowest version at which an answer had each key's imported content, and that content.
+    imported: HashMap<&'a str, (u64, Content)>,
     /// Acknowledgment times in ascending order, each with the highest version acknowledged until then.
     acknowledgments: Vec<(u64, u64)>,
 }
@@ -19,7 +22,10 @@ pub(super) enum Comparison {
 
 impl<'a> EditLog<'a> {
     pub fn new(histories: &'a [History]) -> Self {
-        let mut log = Self { acknowledged: HashMap::new(), unknown: HashMap::new(), acknowledgments: Vec::new() };
+        let mut log = Self::default();
+        for history in histories {
+            log.find_import_versions(history);
+        }
         for edit in histories.iter().flat_map(|history| &history.edits) {
             match edit.outcome {
                 EditOutcome::Acknowledged { version } => {
@@ -38,6 +44,18 @@ impl<'a> EditLog<'a> {
             *version = highest_version;
         }
         log
+    }
+
+    fn find_import_versions(&mut self, history: &'a History) {
+        for lookup in &history.lookups {
+            if let LookupOutcome::Answered { version, content: Some(digest) } = lookup.outcome
+                && version > history.header.initial_version
+                && history.imported_contents.get(&lookup.key) == Some(&digest)
+            {
+                let (first_version, _) = self.imported.entry(&lookup.key).or_insert((version, Some(digest)));
+                *first_version = version.min(*first_version);
+            }
+        }
     }
 
     /// Returns the highest version acknowledged before `time_us`, or 0.
@@ -59,7 +77,10 @@ impl<'a> EditLog<'a> {
         let edits = self.acknowledged.get(key).map_or(&[][..], Vec::as_slice);
         let expected = match edits[..edits.partition_point(|&(edit_version, _)| edit_version <= version)].last() {
             Some(&(_, content)) => content,
-            None => history.initial_contents.get(key).copied(),
+            None => match self.imported.get(key) {
+                Some(&(first_version, content)) if first_version <= version => content,
+                _ => history.initial_contents.get(key).copied(),
+            },
         };
         let explains_actual = |edit: &&Edit| edit.content == actual && edit.scheduled_us <= observed_us;
         if actual == expected || self.unknown.get(key).is_some_and(|edits| edits.iter().any(explains_actual)) {

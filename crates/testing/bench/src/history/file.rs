@@ -21,6 +21,7 @@ enum Line<'a> {
     HistoryFormat(u32),
     Header(Cow<'a, Header>),
     Initial { key: Cow<'a, str>, content: Digest },
+    Imported { key: Cow<'a, str>, content: Digest },
     Lookup(Cow<'a, Lookup>),
     Edit(Cow<'a, Edit>),
     Retry(Cow<'a, Retry>),
@@ -56,6 +57,7 @@ impl History {
         let lines = [Line::HistoryFormat(FORMAT_VERSION), Line::Header(Cow::Borrowed(&self.header))]
             .into_iter()
             .chain(self.initial_contents.iter().map(|(key, &content)| Line::Initial { key: key.into(), content }))
+            .chain(self.imported_contents.iter().map(|(key, &content)| Line::Imported { key: key.into(), content }))
             .chain(self.lookups.iter().map(Cow::Borrowed).map(Line::Lookup))
             .chain(self.edits.iter().map(Cow::Borrowed).map(Line::Edit))
             .chain(self.retries.iter().map(Cow::Borrowed).map(Line::Retry))
@@ -85,6 +87,7 @@ impl History {
             match line? {
                 Line::HistoryFormat(_) | Line::Header(_) => bail!("the file has a second header"),
                 Line::Initial { key, content } => history.initial_contents.extend([(key.into_owned(), content)]),
+                Line::Imported { key, content } => history.imported_contents.extend([(key.into_owned(), content)]),
                 Line::Lookup(lookup) => history.lookups.push(lookup.into_owned()),
                 Line::Edit(edit) => history.edits.push(edit.into_owned()),
                 Line::Retry(retry) => history.retries.push(retry.into_owned()),

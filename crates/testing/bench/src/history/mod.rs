@@ -24,6 +24,8 @@ pub struct History {
     pub header: Header,
     /// The content at [`Header::initial_version`] of the keys that the run used. Absent keys have no entry.
     pub initial_contents: HashMap<String, Digest>,
+    /// The content that another editor imports during the run, at an unknown version, for the keys that the run used.
+    pub imported_contents: HashMap<String, Digest>,
     /// Each client's lookups are in order of return.
     pub lookups: Vec<Lookup>,
     /// Each key's edits are in order of submission.

@@ -1,6 +1,5 @@
 //! A control run: the connections, round trips and bytes of a new browser's lookup, without a scan or a client.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,22 +7,29 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
-use http::Uri;
+use http::{Request, Uri};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tpir_client::{ClientFactory, ClientOptions, EndpointPolicy, Transport, TransportReply, Trust};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH};
+use tpir_protocol::relay::RELAYED_QUERY_PATH;
 use tpir_transport::NetError;
 
 use super::browser::{BrowserProfile, BrowserTransport};
+use super::control_relayed::RelayedControl;
 use super::control_round::{ControlRound, METADATA_LATENCY_FACTOR};
 use super::{Clock, LoadOptions, ScheduledLookup};
 use crate::control_server::{PADDING_PATH, encode_padding_request};
 use crate::history::{Lookup, LookupOutcome};
 
-pub(super) struct Control {
+pub(super) enum Control {
+    Direct(DirectControl),
+    Relayed(RelayedControl),
+}
+
+pub(super) struct DirectControl {
     /// With the URLs of the control servers.
     operators: Vec<OperatorDescriptor>,
     head: Bytes,
@@ -34,7 +40,8 @@ pub(super) struct Control {
 /// Records, for each path, a padding request with the sizes of the latest exchange.
 struct RecordingTransport {
     inner: BrowserTransport,
-    requests_by_path: Mutex<HashMap<String, Bytes>>,
+    /// In order of each path's first reply.
+    requests: Mutex<Vec<(String, Bytes)>>,
 }
 
 impl Control {
@@ -47,27 +54,31 @@ impl Control {
     ) -> Result<(Arc<BrowserProfile>, Self)> {
         let ca_file = options.browser_ca_file.as_deref();
         let inner = BrowserProfile::probe_servers(config, ca_file).await?.create_transport(Arc::default());
-        let recorder = Arc::new(RecordingTransport { inner, requests_by_path: Mutex::default() });
+        let recorder = Arc::new(RecordingTransport { inner, requests: Mutex::default() });
         let (endpoint_policy, lookup_timeout) = (EndpointPolicy::Browser, options.lookup_timeout);
         let client_options = ClientOptions { endpoint_policy, lookup_timeout, ..ClientOptions::default() };
         let client = factory.create_client(recorder.clone(), client_options)?;
         client.get("absent").await.context("a control needs one real lookup for its message sizes")?;
-        let get_request = |path| {
-            recorder
-                .requests_by_path
-                .lock()
-                .get(path)
-                .cloned()
-                .with_context(|| format!("the lookup did not use {path}"))
+        let requests = std::mem::take(&mut *recorder.requests.lock());
+        let get_request = |expected_path| {
+            let request = requests.iter().find(|(path, _)| path == expected_path).map(|(_, request)| request.clone());
+            request.with_context(|| format!("the lookup did not use {expected_path}"))
         };
-        let (head, metadata, query) = (get_request(HEAD_PATH)?, get_request(METADATA_PATH)?, get_request(QUERY_PATH)?);
 
         let mut config = config.clone();
-        for url in config.operators.iter_mut().flat_map(|operator| &mut operator.browser_urls) {
-            *url = format!("https://{}:{port}", url.parse::<Uri>()?.host().context("a browser URL has no host")?);
+        let browser_urls = config.operators.iter_mut().flat_map(|operator| &mut operator.browser_urls);
+        for url in browser_urls.chain(&mut config.relay_urls) {
+            *url = format!("https://{}:{port}", url.parse::<Uri>()?.host().context("a URL has no host")?);
         }
         let profile = BrowserProfile::probe_servers(&config, ca_file).await?;
-        Ok((profile, Self { operators: config.operators, head, metadata, query }))
+        if config.relay_urls.is_empty() {
+            let (head, metadata, query) =
+                (get_request(HEAD_PATH)?, get_request(METADATA_PATH)?, get_request(QUERY_PATH)?);
+            return Ok((profile, Self::Direct(DirectControl { operators: config.operators, head, metadata, query })));
+        }
+        get_request(RELAYED_QUERY_PATH)?;
+        let requests = requests.into_iter().map(|(_, request)| request).collect();
+        Ok((profile, Self::Relayed(RelayedControl { urls: config.relay_urls, requests })))
     }
 
     /// The result has version 0, which precedes every listing, so the checker counts it as unchecked.
@@ -89,6 +100,15 @@ impl Control {
         Lookup { client, key, is_cold, scheduled_us, started_us, finished_us, attempt_count: 1, outcome }
     }
 
+    async fn exchange_messages(&self, transport: &dyn Transport) -> Option<()> {
+        match self {
+            Self::Direct(control) => control.exchange_messages(transport).await,
+            Self::Relayed(control) => control.exchange_messages(transport).await,
+        }
+    }
+}
+
+impl DirectControl {
     /// Asks five operators for a head, or further ones if some fail, and one for the metadata. Then queries the five.
     async fn exchange_messages(&self, transport: &dyn Transport) -> Option<()> {
         let mut targets: Vec<(&OperatorDescriptor, &String)> = self
@@ -126,6 +146,16 @@ impl Control {
     }
 }
 
+impl RecordingTransport {
+    fn record_exchange(&self, path: &str, request_bytes: usize, reply: &TransportReply) {
+        let (mut requests, request) = (self.requests.lock(), encode_padding_request(request_bytes, reply.body.len()));
+        match requests.iter_mut().find(|(recorded_path, _)| recorded_path == path) {
+            Some((_, recorded_request)) => *recorded_request = request,
+            None => requests.push((path.into(), request)),
+        }
+    }
+}
+
 impl Transport for RecordingTransport {
     fn post<'a>(
         &'a self,
@@ -136,9 +166,23 @@ impl Transport for RecordingTransport {
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         let request_bytes = body.len();
-        Box::pin(self.inner.post(operator, endpoint, path, body, max_reply_bytes).inspect_ok(move |reply| {
-            self.requests_by_path.lock().insert(path.into(), encode_padding_request(request_bytes, reply.body.len()));
-        }))
+        let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
+        Box::pin(reply.inspect_ok(move |reply| self.record_exchange(path, request_bytes, reply)))
+    }
+
+    fn fetch_from_relay<'a>(
+        &'a self,
+        base_url: &'a str,
+        request: Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        let (path, request_bytes) = (request.uri().path().to_owned(), request.body().len());
+        let reply = self.inner.fetch_from_relay(base_url, request, max_reply_bytes);
+        Box::pin(reply.inspect_ok(move |reply| self.record_exchange(&path, request_bytes, reply)))
+    }
+
+    fn count_relay_bytes(&self, base_url: &str) -> u64 {
+        self.inner.count_relay_bytes(base_url)
     }
 
     fn update_trust(&self, trust: &Trust) {

@@ -4,6 +4,7 @@ mod browser;
 mod clients;
 mod clock;
 mod control;
+mod control_relayed;
 mod control_round;
 mod edit_load;
 mod edit_requests;
@@ -21,7 +22,7 @@ mod values;
 mod visits;
 mod worker;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -51,7 +52,7 @@ pub use self::trace_file::Trace;
 use self::values::ValueSource;
 use self::visits::TitleSample;
 use self::worker::{Worker, run_workers};
-use crate::history::{Header, History, Interval, Lookup, Window};
+use crate::history::{Digest, Header, History, Interval, Lookup, Window};
 
 /// The load generator of one run.
 pub struct Generator {
@@ -61,6 +62,8 @@ pub struct Generator {
     keys: KeySpace,
     values: ValueSource,
     titles: TitleSample,
+    /// The records that another editor imports during the run.
+    imported_contents: HashMap<String, Digest>,
     /// Present if the run is a control.
     control: Option<Arc<Control>>,
     table_id: String,
@@ -76,9 +79,8 @@ impl Generator {
         mut options: LoadOptions,
         wrapper: Option<TransportWrapper>,
     ) -> Result<Arc<Self>> {
-        // The control has no relay.
-        let is_direct = options.is_direct || options.control_port.is_some();
-        let client_config = &if is_direct { client_config.clone().without_relays() } else { client_config.clone() };
+        let client_config =
+            &if options.is_direct { client_config.clone().without_relays() } else { client_config.clone() };
         let factory = ClientFactory::new(client_config)?;
         let mut browser_profile = None;
         if options.is_browser {
@@ -100,6 +102,7 @@ impl Generator {
         };
         let keys = KeySpace::new(listing.context("cannot list the table's keys")?, options.zipf);
         let values = ValueSource::fetch_samples(&api, &keys).await.context("cannot read sample records")?;
+        let imported_contents = options.concurrent_import_file.as_deref().map(trace_file::load_table).transpose()?;
         let seed = options.seed.unwrap_or_else(rand::random);
         let mut titles = TitleSample::default();
         if options.makes_visits {
@@ -141,6 +144,7 @@ impl Generator {
             keys,
             values,
             titles,
+            imported_contents: imported_contents.unwrap_or_default(),
             control,
         }))
     }
@@ -241,6 +245,8 @@ impl Generator {
             lookups.iter().map(|lookup| &lookup.key).chain(edits.iter().map(|edit| &edit.key)).collect();
         let used_records = self.keys.records.iter().filter(|record| used_keys.contains(&record.key));
         let initial_contents = used_records.map(|record| (record.key.clone(), record.digest)).collect();
+        let imported_contents =
+            (used_keys.iter()).filter_map(|&key| Some((key.clone(), *self.imported_contents.get(key)?))).collect();
         let header = Header {
             table_id: self.table_id.clone(),
             generator: self.options.generator,
@@ -252,6 +258,7 @@ impl Generator {
         Ok(History {
             header,
             initial_contents,
+            imported_contents,
             lookups,
             edits,
             retries,

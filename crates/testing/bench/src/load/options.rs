@@ -61,6 +61,9 @@ pub struct LoadOptions {
     /// Read the table's listing from this file, or create the file. The records must not change between the runs
     #[arg(long = "listing", value_name = "FILE", conflicts_with_all = ["max_key_count", "keep_edits"])]
     pub listing_file: Option<PathBuf>,
+    /// JSON Lines records that another editor imports during the run. Their keys may have the listed or the imported value
+    #[arg(long = "concurrent-import", value_name = "FILE", requires = "rates")]
+    pub concurrent_import_file: Option<PathBuf>,
     /// Rate of concurrent updates, inserts and deletes; 0 disables them
     #[arg(long, value_name = "N", default_value = "30000", value_parser = parse_rate)]
     pub edits_per_hour: f64,
@@ -103,6 +106,12 @@ pub struct LoadOptions {
     /// Operators whose answers are corrupted in the same place, as if they had lied
     #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_operator)]
     pub corrupt_operators: Vec<OperatorId>,
+    /// Fraction of those operators' answers that are corrupted
+    #[arg(long, value_name = "FRACTION", default_value = "1", value_parser = parse_fraction)]
+    pub corrupt_share: f64,
+    /// Limits only the corruption to these intervals, in seconds from the start
+    #[arg(long, value_name = "START..END", value_delimiter = ',')]
+    pub corrupt_intervals: Vec<Interval>,
     /// Limits stalls and corruption to these intervals, in seconds from the start [default: the whole run]
     #[arg(long, value_name = "START..END", value_delimiter = ',')]
     pub fault_intervals: Vec<Interval>,
@@ -141,6 +150,7 @@ impl LoadOptions {
             stall_share,
             stall_duration,
             corrupt_operators,
+            corrupt_share: self.corrupt_share,
         })
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use http::{HeaderValue, Method, Request, StatusCode};
 use tpir_client::{Transport, TransportReply, Trust};
-use tpir_pir::OperatorId;
+use tpir_pir::{OperatorId, OperatorSet};
 use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::lookup::{QUERY_PATH, QueryOutcome, QueryReply};
 use tpir_protocol::relay::RELAYED_QUERY_PATH;
@@ -16,6 +16,7 @@ use tpir_protocol::{decode, encode};
 use tpir_transport::NetError;
 
 use super::{Clock, LoadOptions};
+use crate::history::Interval;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PROBE_REPLY_BYTES: usize = 16 << 10;
@@ -28,9 +29,16 @@ pub(super) struct FaultyTransport {
 }
 
 impl FaultyTransport {
-    fn are_faults_active(&self) -> bool {
-        let (intervals, now_us) = (&self.options.fault_intervals, self.clock.get_time_us());
-        intervals.is_empty() || intervals.iter().any(|interval| interval.contains(now_us))
+    /// Returns the faults that apply to a request which starts now.
+    fn get_active_faults(&self) -> Option<InjectedFaults> {
+        let now_us = self.clock.get_time_us();
+        let is_active =
+            |intervals: &[Interval]| intervals.is_empty() || intervals.iter().any(|interval| interval.contains(now_us));
+        let mut faults = is_active(&self.options.fault_intervals).then(|| self.faults.clone())?;
+        if !is_active(&self.options.corrupt_intervals) {
+            faults.corrupt_operators = OperatorSet::default();
+        }
+        Some(faults)
     }
 }
 
@@ -68,11 +76,9 @@ impl Transport for FaultyTransport {
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
-        if !self.are_faults_active() {
-            return reply;
-        }
+        let Some(faults) = self.get_active_faults() else { return reply };
         Box::pin(async move {
-            let (reply, faults) = (reply.await?, &self.faults);
+            let reply = reply.await?;
             if rand::random_bool(faults.stall_share) {
                 tokio::time::sleep(faults.stall_duration).await;
             }
@@ -90,8 +96,10 @@ impl Transport for FaultyTransport {
         mut request: Request<Bytes>,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
-        if request.method() == Method::POST && self.are_faults_active() {
-            request.headers_mut().insert(INJECTED_FAULTS_HEADER, format_header(&self.faults));
+        if request.method() == Method::POST
+            && let Some(faults) = self.get_active_faults()
+        {
+            request.headers_mut().insert(INJECTED_FAULTS_HEADER, format_header(&faults));
         }
         self.inner.fetch_from_relay(base_url, request, max_reply_bytes)
     }

@@ -91,7 +91,7 @@ impl RecordLine {
     }
 }
 
-fn load_table(path: &Path) -> Result<HashMap<String, Digest>> {
+pub(super) fn load_table(path: &Path) -> Result<HashMap<String, Digest>> {
     let mut contents = HashMap::new();
     read_json_lines(path, |record: RecordLine| {
         let digest = Digest::from_value(&record.decode_value()?);
