@@ -28,24 +28,28 @@ compared with the record before the oldest edit *that stood*, which the target i
 The model now follows each edit's parent, and compares with the record before the oldest edit of the target that stands, or is an ancestor of such an edit or of the record. It still
 exempts exactly one record. It also demands more than before: a reverted edit whose fields a standing edit carried over must be listed.
 
-## Five of seeds 0 to 100 still fail
+## Seeds 46, 62, 79, 82 and 94: an import's verdict (K47)
 
-All five concern an import's verdict, not a revert. None is fixed, and the model is unchanged for them. Release 0.3.1 fails seeds 46, 79 and 94
-at the same assertions, and stops earlier in seed 62. The test with formats passed seeds 0 to 99, before the change for seed 62.
+Release 0.3.1 fails seeds 46, 79 and 94 at the same assertions, and stops earlier in seed 62. The model is unchanged for all five.
 
-| Seeds | What the import does |
+| Seeds | What the import did |
 |---|---|
-| 46, 82, 94 | It keeps and lists a record, but names a revert that selects no edit which wrote the row. Only seed 46 is analysed, below. |
-| 62, 79 | With `--keep-corrections`, it writes a value that was reverted, and does not list it. |
+| 46, 82, 94 | It kept and listed a record, but named a revert that selects no edit which wrote the row. |
+| 62, 79 | With `--keep-corrections`, it wrote a value that was reverted, and did not list it. |
 
-In seeds 62 and 79, the importing credential's own later import was reverted too, but a standing edit carried over its field. By reading,
-`FieldChanges::new` takes that import as the credential's last change of the field, which ends the protection of older reverts. The model counts only
-imports that stand. The docs say "since your imports last changed that field", and do not decide between the two.
+Both had one cause. A record can have a field that its newest standing change did not write, because a standing edit carried the field over.
+`FieldChanges::new` then looked for the field's writer, and put it among the standing changes. That gave the writer two powers that it must not have.
 
-In seed 46, a feed's two imports are reverted. The revert of the first is undone, a put changes the title, and the revert of the second is undone. The value is then
-that of the first import, although the second is the newest standing change of it. The feed's next import takes the undo that wrote
-the value for a correction, and keeps and lists a row with a new value that it should write. Nothing is lost, and release 0.3.1 does the same.
-The cause is in `FieldChanges::new`, which needs that reading for a revert whose target it does not know.
+1. If the writer was the importing credential's own reverted import, it ended the protection of all older corrections and reverts.
+2. If the writer was older than the newest standing change, it was not found, and the revert that had repeated its value became a correction. That needs a
+   change which was reverted, then an edit of another field, and then the undo of the revert.
+
+The writers are now only added to the corrections, and only if they are not the credential's imports. Only an import that stands ends a protection.
+A revert counts as the writer only if neither a reverted edit nor an undone revert explains the field. The history is then incomplete, and the revert
+has undone a change that seems to stand.
+
+The cost is a conflict in one more case: a feed overwrites a correction, a put carries that value over, and the import is reverted. The feed's next value
+conflicts with the correction, as it would if the revert had restored the record.
 
 ## The rule that a restore brings back no reverted value
 

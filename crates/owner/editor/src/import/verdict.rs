@@ -62,7 +62,7 @@ impl Row {
 
 impl<'a> FieldChanges<'a> {
     fn new(
-        provenance @ KeyProvenance { current, edits, .. }: &'a KeyProvenance,
+        provenance @ KeyProvenance { edits, .. }: &'a KeyProvenance,
         field_index: usize,
         editor: Option<&str>,
     ) -> Self {
@@ -73,15 +73,7 @@ impl<'a> FieldChanges<'a> {
         let is_left_empty = |edit: &EditDigest| {
             field_index > 0 && edit.before == FieldHashes::default() && get_field(edit.after) == empty_field
         };
-        let mut standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
-        // A revert may have kept the field that a reverted edit wrote, or have undone an edit that seems to stand.
-        let expected =
-            standing.first().map(|edit| edit.after).or(edits.iter().rfind(is_change).map(|edit| edit.before));
-        if expected.map(get_field) != Some(get_field(*current)) {
-            let newer_changes = edits.iter().filter(is_change).take_while(|edit| edit.status != Standing);
-            let sources = newer_changes.filter(|edit| get_field(edit.after) == get_field(*current));
-            standing.splice(..0, sources.min_by_key(|edit| edit.origin.is_revert()));
-        }
+        let standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
         // The newer changes of the same editor and kind, subtracted from the retained count. At 1, older ones are omitted.
         let count_free_slots = |index: usize| {
             let get_writer = |edit: &'a EditDigest| (&edit.origin.editor, edit.origin.import_id.is_some());
@@ -91,6 +83,9 @@ impl<'a> FieldChanges<'a> {
         };
         let is_correction = |&index: &usize| !standing[index].origin.is_import_of(editor);
         let (mut changes, mut index) = (Self::default(), 0);
+        // Only an import that stands ends the protection of older edits, so these sources can only add corrections.
+        let sources = list_displacing_sources(provenance, field_index).into_iter();
+        changes.corrections.extend(sources.filter(|edit| !edit.origin.is_import_of(editor) && !is_left_empty(edit)));
         while let Some(&edit) = standing.get(index) {
             let is_written_value = |record| get_field(record) == get_field(edit.after);
             let is_source = |&older: &usize| is_written_value(standing[older].after) && count_free_slots(older) > 0;
@@ -130,6 +125,37 @@ impl<'a> FieldChanges<'a> {
             }
         }
         changes
+    }
+}
+
+/// Returns the edits that may have written the field at `field_index`, if its newest standing change has not.
+///
+/// A standing edit has then carried over the field of a reverted edit, or from before a revert that was later undone.
+/// Failing both, a revert has undone a change that seems to stand because the history is incomplete.
+fn list_displacing_sources(
+    KeyProvenance { current, edits, .. }: &KeyProvenance,
+    field_index: usize,
+) -> Vec<&EditDigest> {
+    let is_current = |record: FieldHashes| record.0[field_index] == current.0[field_index];
+    let changes = Vec::from_iter(edits.iter().filter(|edit| edit.before.0[field_index] != edit.after.0[field_index]));
+    let (newer_changes, older_changes) =
+        changes.split_at(changes.iter().take_while(|edit| edit.status != Standing).count());
+    let standing_change = older_changes.first();
+    if standing_change.map(|edit| edit.after).or(changes.last().map(|edit| edit.before)).is_some_and(is_current) {
+        return Vec::new();
+    }
+    let is_undone_revert_of = |revert: &EditDigest, edit: &EditDigest| {
+        revert.status == Reverted
+            && revert.get_position() < edit.get_position()
+            && revert.origin.import_id.iter().any(|id| is_reverted_by(&edit.origin, id))
+    };
+    let is_original_source = |edit: &&EditDigest| is_current(edit.after) && !edit.origin.is_revert();
+    let is_carried_over = newer_changes.iter().any(is_original_source)
+        || standing_change.is_some_and(|edit| edits.iter().any(|revert| is_undone_revert_of(revert, edit)));
+    if is_carried_over {
+        changes.into_iter().filter(is_original_source).collect()
+    } else {
+        newer_changes.iter().copied().find(|revert| is_current(revert.after)).into_iter().collect()
     }
 }
 
@@ -231,6 +257,8 @@ mod tests {
                 "import" => (Some("id".into()), Standing),
                 "reverted-put" => (None, Reverted),
                 "reverted-import" => (Some("id".into()), Reverted),
+                "undone-revert" => (Some("revert:id".into()), Reverted),
+                "undo" => (Some("revert:revert:id".into()), tpir_protocol::standing::EditStatus::Revert),
                 "revert" => (Some("revert:id".into()), tpir_protocol::standing::EditStatus::Revert),
                 _ => panic!("{step}"),
             };
@@ -309,6 +337,26 @@ mod tests {
             ("500 kim.put=500#3 cms.import=550#3", "500", None),
         ] {
             assert_eq!(judge_history(history, row, None), [expected; 2], "{history}; row {row}");
+        }
+    }
+
+    #[test]
+    fn a_field_that_was_carried_over_neither_ends_a_protection_nor_makes_a_revert_a_correction() {
+        use Verdict::*;
+        let carried_import = "cms.reverted-import=7 kim.put=7#3 kim.revert=7#3";
+        let carried_revert = "lee.undone-revert=5 kim.put=5#3 lee.undo=5#3";
+        for (history, row, expected) in [
+            (format!("5 lee.reverted-import=50 kim.revert=5 {carried_import}"), "50", Some(OutdatedRow)),
+            (format!("5 kim.put=6 {carried_import}"), "5", Some(OutdatedRow)),
+            (format!("5 {carried_import}"), "8", None),
+            (format!("5 cms.import=7 {carried_revert}"), "8", None),
+            (format!("4 cms.import=5 cms.import=7 {carried_revert}"), "8", None),
+            (format!("4 kim.put=5 cms.import=7 {carried_revert}"), "4", Some(OutdatedRow)),
+            (format!("4 kim.put=5 cms.import=7 {carried_revert}"), "8", Some(Conflict)),
+            // The history lacks what shows that the revert selects the import.
+            ("5 cms.import=7 kim.revert=5".into(), "7", Some(OutdatedRow)),
+        ] {
+            assert_eq!(judge_history(&history, row, None), [expected; 2], "{history}; row {row}");
         }
     }
 
