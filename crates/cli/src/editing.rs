@@ -49,7 +49,7 @@ impl EditorArguments {
 pub struct ScopeArguments {
     /// Cover only the keys that start with this text. Repeat it for several prefixes.
     #[arg(long = "prefix", value_name = "TEXT", allow_hyphen_values = true)]
-    prefixes: Vec<String>,
+    pub prefixes: Vec<String>,
 }
 
 impl ScopeArguments {

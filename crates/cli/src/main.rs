@@ -37,6 +37,9 @@ enum Command {
     Declare(commands::declare::Arguments),
     /// Write the differences between a CSV, TSV or JSON Lines file and the table. Run it again to resume.
     Import(commands::import::Arguments),
+    /// Write A to Z pages, or lists of nearby clinics, as linked records. Run it again to update them.
+    #[command(subcommand)]
+    Generate(commands::generate::Arguments),
     /// Write every record of the newest version to a file that `import` reads back.
     Export(commands::export::Arguments),
     /// Show who changed a record, when, and what it held before; or list the imports or an editor's edits.
@@ -99,6 +102,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Delete(arguments) => commands::delete::run(arguments),
         Command::Declare(arguments) => commands::declare::run(arguments),
         Command::Import(arguments) => commands::import::run(arguments),
+        Command::Generate(arguments) => commands::generate::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),
         Command::History(arguments) => commands::history::run(arguments),
         Command::Revert(arguments) => commands::revert::run(arguments),

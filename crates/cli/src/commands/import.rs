@@ -1,8 +1,10 @@
 //! `tpir import`: brings the table in line with a table file.
 
 mod corrections;
+mod generated;
 mod history;
 pub(super) mod indexing;
+mod links;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -19,6 +21,7 @@ use tpir_protocol::edit::TableInfo;
 use tpir_protocol::history::ImportSummary;
 
 use self::corrections::CorrectionArguments;
+pub use self::generated::GeneratedImportArguments;
 pub use self::history::HistoryArguments;
 use self::indexing::{WrittenRecords, index_deferred_titles};
 use crate::editing::{EditorArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
@@ -40,6 +43,9 @@ pub struct Arguments {
     /// List the keys that are added, changed and deleted.
     #[arg(long)]
     list_keys: bool,
+    /// List the links of Markdown and HTML values whose keys have no record. Implied by --link-prefix.
+    #[arg(long)]
+    check_links: bool,
     #[command(flatten)]
     corrections: CorrectionArguments,
     #[command(flatten)]
@@ -89,13 +95,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let path = arguments.path.as_ref().or(arguments.file.as_ref()).context("FILE is required")?;
     let file = TableFile::open(path, &arguments.table_file)?;
     eprintln!("{}: {}", path.display(), file.describe_mapping());
+    import_file(&file, &arguments)
+}
+
+fn import_file(file: &TableFile, arguments: &Arguments) -> Result<ExitCode> {
     run_editor_task(async {
         let (client, table, import_id) = arguments.history.start_import(&arguments.editor, &arguments.scope).await?;
-        let mut plan = plan_import(&client, &file, &table, &arguments).await?;
+        let mut plan = plan_import(&client, file, &table, arguments).await?;
         let mut details = Details::default();
         let existing_count = plan.counts.count_existing_records();
         let scope = arguments.scope.to_scope()?;
-        arguments.corrections.preserve_corrections(&client, &file, &scope, &mut plan, &mut details).await?;
+        arguments.corrections.preserve_corrections(&client, file, &scope, &mut plan, &mut details).await?;
         let deleted_count = plan.counts.deleted;
         ensure!(
             100 * deleted_count <= arguments.max_delete_percent * existing_count,
@@ -106,9 +116,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         if arguments.list_keys {
             details.add_keys(&plan);
         }
+        if arguments.check_links || !arguments.table_file.link_prefixes.is_empty() {
+            links::report_broken_links(&client, file, &plan, &mut details).await?;
+        }
         let (mut counts, mut version) = (plan.counts, plan.base_version);
         if arguments.dry_run {
-            check_capacity(&client, &file, &plan, arguments.max_value_bytes).await?;
+            check_capacity(&client, file, &plan, arguments.max_value_bytes).await?;
         } else {
             if plan.has_writes() {
                 eprintln!("import id {import_id}");
@@ -117,7 +130,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let progress = start_progress("Writing", Some(counts.count_edits()));
             let client = client.with_timeout(WRITE_TIMEOUT);
             let outcome =
-                apply_import(&client, &file, &mut plan, arguments.max_value_bytes, |count| progress.inc(count))
+                apply_import(&client, file, &mut plan, arguments.max_value_bytes, |count| progress.inc(count))
                     .await
                     .with_context(|| describe_stop(&progress, counts.count_edits(), &import_id))?;
             progress.finish_and_clear();
@@ -137,7 +150,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 .await
                 .context("every record is written, but searches miss some until the next relayout")?;
         }
-        print_summary(&arguments, details, counts, version)
+        print_summary(arguments, details, counts, version)
     })
 }
 

@@ -8,6 +8,7 @@ pub mod declare;
 pub mod delete;
 pub mod editor;
 pub mod export;
+pub mod generate;
 pub mod get;
 pub mod history;
 pub mod import;

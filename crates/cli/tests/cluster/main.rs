@@ -12,6 +12,7 @@ mod device;
 mod edit_model;
 mod editing;
 mod fixture;
+mod generated_records;
 mod history;
 mod history_expiry;
 mod keys;

@@ -11,7 +11,7 @@ use super::Details;
 use crate::editing::{Refusal, start_progress};
 use crate::history_format::{format_gap, format_import, format_later_edits};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct CorrectionArguments {
     /// Keep a corrected record even if its row has changed too, instead of refusing the import.
@@ -29,6 +29,10 @@ pub struct CorrectionArguments {
 }
 
 impl CorrectionArguments {
+    pub(super) fn overwrite_all() -> Self {
+        Self { overwrite_corrections: true, ..Self::default() }
+    }
+
     /// Changes `plan` so that it undoes only the corrections that these options allow, and reports them in `details`.
     pub(super) async fn preserve_corrections(
         &self,

@@ -59,6 +59,9 @@ pub struct TableFileArgs {
     /// Field that holds the key [default: key, id, or the only name that ends in "id"]
     #[arg(long, value_name = "NAME")]
     pub key_field: Option<String>,
+    /// Text to put before each key of the file, such as clinics/
+    #[arg(long, value_name = "TEXT")]
+    pub key_prefix: Option<String>,
     /// Field that holds the value; repeat it to store several as a JSON object [default: value, value_base64,
     /// answer, body, text, content, or else the whole row]
     #[arg(long = "value-field", value_name = "NAME")]
@@ -66,11 +69,12 @@ pub struct TableFileArgs {
     /// Store all fields as the value, as a JSON object
     #[arg(long, conflicts_with = "value_fields")]
     pub whole_row: bool,
-    /// Field that holds the searchable title [default: title, question, name, or the only name that ends in "name"]
-    #[arg(long, value_name = "NAME")]
-    pub title_field: Option<String>,
+    /// Field that holds the searchable title; repeat it to append others, such as a town, after commas [default: title,
+    /// question, name, or the only name that ends in "name"]
+    #[arg(long = "title-field", value_name = "NAME")]
+    pub title_fields: Vec<String>,
     /// Store no titles
-    #[arg(long, conflicts_with = "title_field")]
+    #[arg(long, conflicts_with = "title_fields")]
     pub no_title: bool,
     /// Field with further words that find the record, such as a town; repeatable [default: keywords]
     #[arg(long = "keywords-field", value_name = "NAME")]
@@ -89,6 +93,9 @@ pub struct TableFileArgs {
     /// Field with each value's language tag; --language applies where it is empty [default: value_language]
     #[arg(long, value_name = "NAME")]
     pub language_field: Option<String>,
+    /// Make each Markdown or HTML link that starts with URL a link to KEY_PREFIX and the rest of its path; repeatable
+    #[arg(long = "link-prefix", num_args = 2, value_names = ["URL", "KEY_PREFIX"])]
+    pub link_prefixes: Vec<String>,
 }
 
 impl FileFormat {
@@ -112,7 +119,7 @@ impl FileFormat {
     }
 }
 
-fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+pub(crate) fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
     Encoding::for_label_no_replacement(label.as_bytes())
         .ok_or("expected a WHATWG encoding label, such as windows-1252, utf-16 or shift_jis")
 }

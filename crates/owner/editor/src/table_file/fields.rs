@@ -23,7 +23,7 @@ pub(super) trait Fields {
 }
 
 /// Returns the index of the only field called `name`. An exact match takes precedence.
-pub(super) fn find_field_index<'a>(names: impl Iterator<Item = &'a str> + Clone, name: &str) -> Result<Option<usize>> {
+pub(crate) fn find_field_index<'a>(names: impl Iterator<Item = &'a str> + Clone, name: &str) -> Result<Option<usize>> {
     for is_match in [str::eq, is_same_name] {
         let mut matches = names.clone().enumerate().filter(|(_, other)| is_match(other, name));
         if let Some((index, _)) = matches.next() {

@@ -260,7 +260,7 @@ impl HeaderReader<'_, '_> {
             cells.peek().is_some() && cells.all(|cell| has_digit(cell))
         };
         let names_other_field = names_value_field(&names, self.arguments)
-            || self.arguments.title_field.is_some()
+            || !self.arguments.title_fields.is_empty()
             || names.iter().any(|name| is_default_field(name));
         let is_header = if self.arguments.key_field.is_some()
             || match_key_field(&names[..1], self.arguments) == Some(KeyMatch::WholeName)

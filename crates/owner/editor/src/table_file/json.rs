@@ -80,7 +80,7 @@ impl JsonDecoder {
     /// Returns the number of objects read.
     fn sample_names(&mut self, reader: &mut LineReader) -> Result<usize> {
         let TableFileArgs {
-            title_field,
+            title_fields,
             value_fields,
             keyword_fields,
             rank_field,
@@ -88,8 +88,9 @@ impl JsonDecoder {
             language_field,
             ..
         } = &self.arguments;
-        let single_fields = [title_field, rank_field, value_format_field, language_field].into_iter().flatten();
-        let mut missing_names = Vec::from_iter(single_fields.chain(value_fields).chain(keyword_fields));
+        let single_fields = [rank_field, value_format_field, language_field].into_iter().flatten();
+        let mut missing_names =
+            Vec::from_iter(single_fields.chain(title_fields).chain(value_fields).chain(keyword_fields));
         let (mut object_count, mut row) = (0, Vec::new());
         while object_count < SAMPLED_OBJECT_COUNT || !missing_names.is_empty() {
             let line_number = reader.position().line_number;

@@ -13,6 +13,7 @@ use tpir_table::{Declaration, Record};
 use super::declaration::{DeclarationMapping, FORMAT_FIELD, LANGUAGE_FIELD};
 use super::fields::{Fields, find_by_last_word, find_default_field, is_same_name, list_names, require_field};
 use super::hints::{HintMapping, KEYWORDS_FIELD, RANK_FIELD};
+use super::link_mapping::LinkMapping;
 use super::{TableFileArgs, TableRow};
 
 pub(super) const KEY_FIELD: &str = "key";
@@ -35,10 +36,12 @@ pub(super) enum KeyMatch {
 
 pub(super) struct FieldMapping {
     pub key_field: String,
-    title_field: Option<String>,
+    key_prefix: String,
+    title_fields: Vec<String>,
     value_source: ValueSource,
     pub hints: HintMapping,
     declaration: DeclarationMapping,
+    links: LinkMapping,
 }
 
 #[derive(PartialEq)]
@@ -54,11 +57,12 @@ impl FieldMapping {
     /// Selects among the field `names` of a file.
     pub fn resolve(names: &[&str], arguments: &TableFileArgs) -> Result<Self> {
         let key_field = resolve_key_field(names, arguments)?;
-        let title_field = match &arguments.title_field {
-            Some(name) => Some(require_field(names, name, "--title-field")?),
-            None if arguments.no_title => None,
-            None => find_default_field(names, &DEFAULT_TITLE_FIELDS).or_else(|| find_by_last_word(names, "name")),
-        };
+        let title_fields = arguments.title_fields.iter().map(|name| require_field(names, name, "--title-field"));
+        let mut title_fields = title_fields.collect::<Result<Vec<_>>>()?;
+        if title_fields.is_empty() && !arguments.no_title {
+            title_fields
+                .extend(find_default_field(names, &DEFAULT_TITLE_FIELDS).or_else(|| find_by_last_word(names, "name")));
+        }
         let value_fields = arguments.value_fields.iter().map(|name| require_field(names, name, "--value-field"));
         let mut value_fields = value_fields.collect::<Result<Vec<_>>>()?;
         if value_fields.is_empty() && !arguments.whole_row {
@@ -72,18 +76,21 @@ impl FieldMapping {
         };
         let (hints, declaration) =
             (HintMapping::resolve(names, arguments)?, DeclarationMapping::resolve(names, arguments)?);
-        Ok(Self { key_field, title_field, value_source, hints, declaration })
+        let links = LinkMapping::new(&arguments.link_prefixes)?;
+        let key_prefix = arguments.key_prefix.clone().unwrap_or_default();
+        Ok(Self { key_field, key_prefix, title_fields, value_source, hints, declaration, links })
     }
 
     /// Returns true if `other` selects the same value, and the same title if `self` has one.
     pub fn is_extended_by(&self, other: &Self) -> bool {
-        self.value_source == other.value_source && (self.title_field.is_none() || self.title_field == other.title_field)
+        self.value_source == other.value_source
+            && (self.title_fields.is_empty() || self.title_fields == other.title_fields)
     }
 
     pub fn build_record(&self, fields: &impl Fields) -> Result<TableRow> {
         let key = fields.get_label(&self.key_field)?.filter(|key| !key.is_empty());
         let key = key.with_context(|| format!("key field {:?} is missing or empty", self.key_field))?;
-        let title = self.title_field.as_deref().map(|name| fields.get_label(name)).transpose()?.flatten();
+        let title = self.build_title(fields)?;
         let value = match &self.value_source {
             ValueSource::TextOrBase64 => decode_text_or_base64(fields)?,
             ValueSource::Field(name) => fields
@@ -96,19 +103,33 @@ impl FieldMapping {
             ValueSource::WholeRow => encode_fields(fields, BTreeSet::from_iter(fields.collect_names()?))?,
         };
         let declaration_changes = self.declaration.build_changes(fields)?;
-        let record = Record {
+        let mut record = Record {
             declaration: declaration_changes.apply_to(Declaration::default()),
-            title: title.map(Cow::into_owned),
+            title,
             hints: self.hints.build_hints(fields)?,
-            ..Record::new(key.into_owned(), value)
+            ..Record::new([&*self.key_prefix, &key].concat(), value)
         };
+        self.links.map_links(&mut record);
         Ok(TableRow { record, declaration_changes })
+    }
+
+    /// A row without the first title field has no title. The other fields are left out where they are empty.
+    fn build_title(&self, fields: &impl Fields) -> Result<Option<String>> {
+        let mut labels = self.title_fields.iter().map(|name| fields.get_label(name));
+        let Some(mut title) = labels.next().transpose()?.flatten().map(Cow::into_owned) else { return Ok(None) };
+        for label in labels {
+            if let Some(label) = label?.filter(|label| !label.is_empty()) {
+                title.extend([", ", &label]);
+            }
+        }
+        Ok(Some(title))
     }
 }
 
 impl fmt::Display for FieldMapping {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let title = self.title_field.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
+        let title = self.title_fields.iter().map(|name| format!("{name:?}"));
+        let title = title.reduce(|names, name| format!("{names} and {name}")).unwrap_or("none".into());
         write!(formatter, "key: {:?}; title: {title}; {}{}value: ", self.key_field, self.hints, self.declaration)?;
         match &self.value_source {
             ValueSource::TextOrBase64 => write!(formatter, "{VALUE_FIELD:?} or {BASE64_FIELD:?}"),

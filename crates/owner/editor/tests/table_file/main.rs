@@ -2,6 +2,7 @@ mod declarations;
 mod headers;
 mod hints;
 mod json;
+mod links;
 mod quoting;
 mod sources;
 

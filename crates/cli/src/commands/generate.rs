@@ -1,0 +1,74 @@
+//! `tpir generate`: computes the records through which readers browse, and writes those that have changed.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use tpir_editor::{
+    ClinicArgs, ClinicTable, NearbyOptions, TitleEntry, generate_index_records, generate_nearby_records,
+};
+
+use super::import::GeneratedImportArguments;
+use crate::editing::{ScopeArguments, run_editor_task, start_progress};
+
+pub const DEFAULT_NEARBY_PREFIX: &str = "nearby/";
+/// A longer prefix would leave an A to Z page too little room for its links.
+const MAX_PREFIX_BYTES: usize = 64;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Write A to Z pages that link to every record with a title. The first page has the key PREFIXstart.
+    Index {
+        /// List only the keys that start with this text. Repeat it for several prefixes.
+        #[arg(long = "source-prefix", value_name = "TEXT", allow_hyphen_values = true)]
+        source_prefixes: Vec<String>,
+        /// The start of the pages' keys. Every other record with this prefix is deleted.
+        #[arg(long, value_name = "TEXT", default_value = "index/", value_parser = parse_prefix)]
+        prefix: String,
+        #[command(flatten)]
+        import: GeneratedImportArguments,
+    },
+    /// Write the ten nearest clinics of each postcode and of each map cell.
+    Nearby {
+        #[command(flatten)]
+        files: Box<ClinicArgs>,
+        #[command(flatten)]
+        options: NearbyOptions,
+        /// The start of the lists' keys. Every other record with this prefix is deleted.
+        #[arg(long, value_name = "TEXT", default_value = DEFAULT_NEARBY_PREFIX, value_parser = parse_prefix)]
+        prefix: String,
+        #[command(flatten)]
+        import: GeneratedImportArguments,
+    },
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    match arguments {
+        Arguments::Index { source_prefixes, prefix, import } => {
+            let mut entries = Vec::new();
+            let exit_code = run_editor_task(async {
+                let _progress = start_progress("Reading titles", None);
+                let scope = ScopeArguments { prefixes: source_prefixes }.to_scope()?;
+                let mut records = import.editor.create_client()?.with_listing_scope(scope).export_records().await?;
+                while let Some(record) = records.next().await? {
+                    entries.extend(TitleEntry::from_record(record));
+                }
+                ensure!(!entries.is_empty(), "no record has a title and a key that --source-prefix selects");
+                Ok(())
+            })?;
+            if exit_code != ExitCode::SUCCESS {
+                return Ok(exit_code);
+            }
+            import.import_records(&prefix, generate_index_records(entries, &prefix))
+        }
+        Arguments::Nearby { files, options, prefix, import } => {
+            let table = ClinicTable::read_files(&files)?;
+            table.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+            import.import_records(&prefix, generate_nearby_records(&table, &prefix, options))
+        }
+    }
+}
+
+pub fn parse_prefix(text: &str) -> Result<String, String> {
+    let is_valid = text.ends_with('/') && text.len() <= MAX_PREFIX_BYTES;
+    is_valid.then(|| text.into()).ok_or(format!("expected at most {MAX_PREFIX_BYTES} bytes that end with `/`"))
+}

@@ -1,0 +1,201 @@
+//! The generated A to Z pages and lists of nearby clinics.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::fs;
+
+use clap::Parser;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tpir_editor::{
+    ClinicArgs, ClinicTable, NearbyOptions, TitleEntry, generate_index_records, generate_nearby_records,
+    list_linked_keys,
+};
+use tpir_protocol::edit::UserRecord;
+use tpir_table::{Declaration, Record, ValueFormat};
+
+const POSTCODES: &str = "postcode,latitude,longitude\nSW1A 1AA,51.5,-0.14\nEH1-1YZ,55.95,-3.19\nBF1 0AA,0,0\n";
+
+/// Values by key.
+type Pages = BTreeMap<String, String>;
+
+#[derive(Parser)]
+struct NearbyCommand {
+    #[command(flatten)]
+    files: ClinicArgs,
+    #[command(flatten)]
+    options: NearbyOptions,
+}
+
+fn collect_pages(records: impl IntoIterator<Item = UserRecord>) -> Pages {
+    let mut pages = Pages::new();
+    for record in records {
+        assert!(record.value.len() <= 4096 && record.title.is_none(), "{}", record.key);
+        assert_eq!(pages.insert(record.key, String::from_utf8(record.value).unwrap()), None);
+    }
+    pages
+}
+
+fn list_links(markdown: &str) -> Vec<String> {
+    let declaration = Declaration { format: Some(ValueFormat::Markdown), language: None };
+    list_linked_keys(&Record { declaration, ..Record::new("page", markdown) })
+}
+
+fn generate_index(titles: &BTreeMap<String, String>) -> Pages {
+    let entries = titles.iter().filter_map(|(key, title)| {
+        let (key, title, declaration) = (key.clone(), Some(title.clone()), Declaration::default());
+        TitleEntry::from_record(UserRecord {
+            key,
+            title,
+            keywords: Vec::new(),
+            rank: 0,
+            declaration,
+            value: Vec::new(),
+        })
+    });
+    collect_pages(generate_index_records(entries.collect(), "index/"))
+}
+
+/// Returns the keys below `key` in the order of their links.
+fn list_leaves(pages: &Pages, key: &str) -> Vec<String> {
+    let Some(page) = pages.get(key) else { return vec![key.into()] };
+    list_links(page).iter().flat_map(|key| list_leaves(pages, key)).collect()
+}
+
+fn generate_nearby(clinics: &str, postcodes: &str, options: &str) -> anyhow::Result<Pages> {
+    let directory = tempfile::tempdir()?;
+    let paths = ["clinics.csv", "postcodes.csv"].map(|name| directory.path().join(name).display().to_string());
+    fs::write(&paths[0], clinics)?;
+    fs::write(&paths[1], postcodes)?;
+    let arguments = ["nearby", &paths[0], "--postcodes", &paths[1]].into_iter().chain(options.split_whitespace());
+    let command = NearbyCommand::try_parse_from(arguments)?;
+    Ok(collect_pages(generate_nearby_records(&ClinicTable::read_files(&command.files)?, "n/", command.options)))
+}
+
+/// The haversine formula.
+fn measure_distance_km(from: (f64, f64), to: (f64, f64)) -> f64 {
+    let haversine = |degrees: f64| (degrees.to_radians() / 2.0).sin().powi(2);
+    let cosines = from.0.to_radians().cos() * to.0.to_radians().cos();
+    2.0 * 6371.0088 * (haversine(to.0 - from.0) + cosines * haversine(to.1 - from.1)).sqrt().asin()
+}
+
+#[test]
+fn the_index_orders_titles_without_case_or_accents_and_keeps_them_as_text() {
+    let titles = [
+        ("/a b", "Éczema [*2*](x) <b>"),
+        ("b", "earache"),
+        ("c", "“Flu”"),
+        ("d", "5-HTP"),
+        ("e", "earache"),
+        ("f", " "),
+    ];
+    let pages = generate_index(&titles.map(|(key, title)| (key.into(), title.into())).into());
+    assert_eq!(list_leaves(&pages, "index/start"), ["d", "b", "e", "/a b", "c"]);
+    let expected = "# E\n\n- [earache](/b) (b)\n- [earache](/e) (e)\n- [Éczema \\[\\*2\\*\\](x) \\<b\\>](/%2Fa%20b)\n";
+    assert_eq!(pages["index/e"], expected);
+}
+
+#[test]
+fn a_large_index_reaches_every_record_once_and_an_edit_changes_few_pages() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut create_title = |index: usize| match index % 100 {
+        0 => format!("What {}", "*".repeat(500)),
+        1 => char::from_u32(0x4e00 + index as u32).unwrap().to_string(),
+        _ => format!("What are the symptoms of disease {:08}?", random.random_range(0..100_000_000)),
+    };
+    let mut titles = BTreeMap::from_iter((0..10_000).map(|index| (format!("guides/{index:05}"), create_title(index))));
+    let mut pages = generate_index(&titles);
+    let mut expected_keys = Vec::from_iter(titles.keys().cloned());
+    expected_keys.sort_by_key(|key| &titles[key]);
+    assert_eq!(list_leaves(&pages, "index/start"), expected_keys);
+    let mut changed_count = 0;
+    for index in 2..22 {
+        titles.insert(format!("new/{index}"), create_title(index));
+        let new_pages = generate_index(&titles);
+        changed_count += new_pages.iter().filter(|(key, page)| pages.get(*key) != Some(page)).count();
+        pages = new_pages;
+    }
+    assert!(pages.len() > 300 && (20..=100).contains(&changed_count), "{changed_count} of {}", pages.len());
+}
+
+#[test]
+fn every_list_equals_that_of_brute_force_also_across_the_antimeridian() {
+    let mut random = StdRng::seed_from_u64(2);
+    let mut create_position = |index: usize| {
+        let (latitude, longitude): (f64, f64) = [(31.0, -85.0), (-17.0, 179.5), (78.0, 15.0)][index % 3];
+        (latitude + random.random::<f64>(), (longitude + random.random::<f64>() + 180.0).rem_euclid(360.0) - 180.0)
+    };
+    // Two clinics share each position.
+    let clinics = Vec::from_iter((0..60).flat_map(|index| [create_position(index); 2]));
+    let postcodes = Vec::from_iter((0..30).map(create_position));
+    let (mut clinic_file, mut postcode_file) =
+        (String::from("id,name,lat,lon\n"), String::from("postcode,latitude,longitude\n"));
+    for (index, (latitude, longitude)) in clinics.iter().enumerate().rev() {
+        writeln!(clinic_file, "c{index:03},Clinic,{latitude},{longitude}").unwrap();
+    }
+    for (index, (latitude, longitude)) in postcodes.iter().enumerate() {
+        writeln!(postcode_file, "{index},{latitude},{longitude}").unwrap();
+    }
+    let pages = generate_nearby(&clinic_file, &postcode_file, "").unwrap();
+    for (key, page) in &pages {
+        let centre = match key.strip_prefix("n/cell/").and_then(|cell| cell.split_once(',')) {
+            Some((row, column)) => [row, column].map(|index| (index.parse::<f64>().unwrap() + 0.5) / 20.0).into(),
+            None => postcodes[key["n/postcode/".len()..].parse::<usize>().unwrap()],
+        };
+        let mut expected =
+            Vec::from_iter(clinics.iter().map(|&clinic| measure_distance_km(centre, clinic)).enumerate());
+        expected.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let lines = expected
+            .iter()
+            .zip(1..=10)
+            .map(|((index, distance_km), number)| format!("{number}. [Clinic](/c{index:03})<br>{distance_km:.1} km\n"));
+        assert_eq!(*page, String::from_iter(lines), "{key}");
+    }
+    let mut expected_keys = BTreeSet::from_iter((0..30).map(|index| format!("n/postcode/{index}")));
+    for (latitude, longitude) in clinics.iter().chain(&postcodes) {
+        for (north, east) in [(0.0, 0.0), (0.05, 0.0), (-0.05, 0.0), (0.0, 0.05), (0.0, -0.05)] {
+            let longitude = (longitude + east + 180.0).rem_euclid(360.0) - 180.0;
+            expected_keys.insert(format!(
+                "n/cell/{},{}",
+                ((latitude + north) * 20.0).floor(),
+                (longitude * 20.0).floor()
+            ));
+        }
+    }
+    assert_eq!(expected_keys.iter().find(|key| !pages.contains_key(*key)), None);
+}
+
+#[test]
+fn a_list_has_the_town_and_dials_only_a_whole_number() {
+    let clinics = "Facility ID,Facility Name,City/Town,Telephone Number,ZIP\n\
+                   a,St *Mary*,London,(020) 7946-0000,sw1a1aa\n\
+                   b,Royal,,+44 (0)131 496 0000,EH1 1YZ\n\
+                   c,Western,Leith,0131 496 0001 ext 2,EH1 1YZ\n";
+    let pages = generate_nearby(clinics, POSTCODES, "--postcode-field zip --unit mi").unwrap();
+    let expected = "1. [St \\*Mary\\*](/a)<br>0.0 mi · London<br>[(020) 7946-0000](tel:02079460000)\n\
+                    2. [Royal](/b)<br>331.7 mi<br>+44 (0)131 496 0000\n\
+                    3. [Western](/c)<br>331.7 mi · Leith<br>0131 496 0001 ext 2\n";
+    assert_eq!(pages["n/postcode/SW1A1AA"], expected);
+    assert!(pages.contains_key("n/postcode/EH11YZ") && !pages.contains_key("n/postcode/BF10AA"));
+}
+
+#[test]
+fn a_clinic_without_a_valid_position_is_refused() {
+    let header = "id,name,latitude,longitude\na,First,51,0\n";
+    for (row, options, expected) in [
+        ("b,Second,,", "", "1 clinics, such as [\"b\"], have neither coordinates"),
+        ("b,Second,0,0", "", "--skip-unlocated"),
+        ("b,Second,51,", "", "\"b\": the longitude is \"\""),
+        ("b,Second,-95.3,31", "", "the latitude is \"-95.3\", expected degrees from -90 to 90"),
+        ("b,Second,\"51,5\",NaN", "", "the latitude is \"51,5\""),
+        ("", "--town-field borough", "the row has no field \"borough\""),
+        ("", "--postcodes-fields zip lat lon", "whose fields --postcodes-fields names"),
+    ] {
+        let error = format!("{:#}", generate_nearby(&format!("{header}{row}"), POSTCODES, options).unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    }
+    let pages = generate_nearby(&format!("{header}b,Second,,"), POSTCODES, "--skip-unlocated").unwrap();
+    assert_eq!(list_links(&pages["n/postcode/SW1A1AA"]), ["a"]);
+    let error = generate_nearby(header, &format!("{POSTCODES}sw1a1aa,1,1"), "").unwrap_err();
+    assert!(format!("{error:#}").contains("another postcode has the same letters and digits"));
+}

@@ -1,0 +1,74 @@
+//! `--link-prefix`, and the keys that links name.
+
+use tpir_editor::{TableFile, TableFileArgs, list_linked_keys};
+use tpir_table::Record;
+
+const PREFIXES: [&str; 4] = ["https://example.org/health/", "guides/", "https://example.org/health/drugs/", "drugs/"];
+
+fn read_mapped_record(value: &str, format: &str, prefixes: &[&str]) -> anyhow::Result<Record> {
+    let file = tempfile::NamedTempFile::with_suffix(".jsonl")?;
+    std::fs::write(&file, serde_json::json!({"key": "a", "value": value, "value_format": format}).to_string())?;
+    let arguments =
+        TableFileArgs { link_prefixes: prefixes.iter().map(|&text| text.into()).collect(), ..Default::default() };
+    let (file, mut scanned) = (TableFile::open(file.path(), &arguments)?, None);
+    file.scan(4096, |location, record| scanned = Some((location, record)))?;
+    let (location, record) = scanned.unwrap();
+    assert_eq!(file.read_record(location)?, record);
+    Ok(record)
+}
+
+#[test]
+fn links_to_the_site_become_links_to_keys_and_nothing_else_changes() {
+    for (format, value, expected) in [
+        ("markdown", "See [*a* \\] `]`](https://example.org/health/flu/#care).", "See [*a* \\] `]`](/guides/flu)."),
+        ("markdown", "[a](HTTP://Example.org/health/drugs/a%20b \"Title\")", "[a](/drugs/a%20b)"),
+        ("markdown", "[a](/health/m\\_é) [](//example.org/health/b)", "[a](/guides/m_%C3%A9) [](/guides/b)"),
+        (
+            "markdown",
+            "[a][x] [x][] [x] 5\n\n[x]: /health/b",
+            "[a](/guides/b) [x](/guides/b) [x](/guides/b) 5\n\n[x]: /health/b",
+        ),
+        ("markdown", "<https://example.org/health/a_b>", "[https://example.org/health/a\\_b](/guides/a_b)"),
+        ("markdown", "[![i](/health/i.png)](/health/a)", "[![i](/health/i.png)](/guides/a)"),
+        ("markdown", "|h|\n|-|\n|[a\\|b](/health/a)|", "|h|\n|-|\n|[a\\|b](/guides/a)|"),
+        (
+            "markdown",
+            "é <a href=/health/a>b</a>\n\n<p>\n<a href='/health/c'>",
+            "é <a href=\"/guides/a\">b</a>\n\n<p>\n<a href=\"/guides/c\">",
+        ),
+        (
+            "html",
+            "é<A title='\"&lt;' HREF=' /health/a&amp;b'>c</A>",
+            "é<a title=\"&quot;&lt;\" href=\"/guides/a%26b\">c</A>",
+        ),
+    ] {
+        assert_eq!(String::from_utf8(read_mapped_record(value, format, &PREFIXES).unwrap().value).unwrap(), expected);
+    }
+    for (format, value) in [
+        (
+            "markdown",
+            "`[a](/health/a)` [b](https://example.org.uk/health/a) [c](https://example.org/health/) [d](/other)",
+        ),
+        ("markdown", "[a](https://other.example/health/a) [b](ftp://example.org/health/a) <a@example.org>"),
+        ("html", "<!-- <a href=/health/a> --><script>'<a href=/health/a>'</script><img src=/health/a>"),
+        ("text", "[a](/health/a) <a href=/health/a>"),
+    ] {
+        assert_eq!(read_mapped_record(value, format, &PREFIXES).unwrap().value, value.as_bytes());
+    }
+}
+
+#[test]
+fn only_relative_links_name_keys() {
+    let value =
+        "[a](a) [b](./b#c) [c](/d%2F%C3%A9) [d](/e%FF) [e](#f) [f](tel:1) [g](//example.org/g) [h]() <a href=h>";
+    let record = read_mapped_record(value, "markdown", &[]).unwrap();
+    assert_eq!(list_linked_keys(&record), ["a", "b", "d/é", "e%FF", "h"]);
+}
+
+#[test]
+fn a_prefix_that_is_no_url_with_a_path_is_refused() {
+    for url in ["example.org/", "https://example.org", "ftp://example.org/", "/health/", "https:///a"] {
+        let error = read_mapped_record("", "html", &[url, "guides/"]).unwrap_err();
+        assert!(format!("{error:#}").contains("is not an http or https URL with a path"), "{url}");
+    }
+}
