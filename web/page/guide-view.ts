@@ -5,6 +5,7 @@ import { renderTitle } from "../src/renderer/title.js";
 import { getElement } from "./dom.js";
 import { closeLinkDialog, openLinkDialog } from "./link-dialog.js";
 import { translation } from "./localization.js";
+import { describeNearbyKey } from "./nearby-keys.js";
 import { closeShareDialog, openShareDialog } from "./share-dialog.js";
 
 export interface Guide {
@@ -25,23 +26,37 @@ export function drawGuide(
   { decodeTitle, renderRecord }: typeof Renderer,
   onKeyLink: (key: string) => void,
 ): void {
-  const title = decodeTitle(record);
-  if (title) renderTitle(getElement("guide-title"), title, record.language);
-  else renderTitle(getElement("guide-title"), key);
+  const nearbyList = describeNearbyKey(key);
+  Object.assign(getElement("guide-note"), { hidden: !nearbyList, textContent: nearbyList?.note ?? "" });
   getElement("guide-verification").textContent = notice;
   renderTitle(getElement("guide-key"), key);
   getElement("share").onclick = () => openShareDialog(key);
   const options = { onExternalLink: openLinkDialog, onKeyLink, headingLevel: HEADING_LEVEL, messages: translation };
   const isText = renderRecord(getElement("guide-text"), record, options);
+  const title = decodeTitle(record) || findLeadingHeading();
+  // The renderer leaves out a first heading that repeats the title.
+  if (title && !record.title) renderRecord(getElement("guide-text"), { ...record, title }, options);
+  if (title) renderTitle(getElement("guide-title"), title, record.language);
+  else renderTitle(getElement("guide-title"), nearbyList?.title ?? key);
   getElement("guide-binary").hidden = isText;
   if (!isText) downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
+}
+
+/** Returns the text of the guide's only highest heading, if that is plain text and starts the guide. */
+function findLeadingHeading(): string | undefined {
+  const container = getElement("guide-text");
+  const [heading, otherHeading] = container.querySelectorAll('[data-rank="0"]');
+  const text = heading?.textContent?.trim();
+  const isPlain = !heading?.querySelector(":not(span)") && !container.querySelector("[data-unstyled]");
+  return text && isPlain && !otherHeading && container.textContent?.trimStart().startsWith(text) ? text : undefined;
 }
 
 export function eraseGuide(): void {
   closeLinkDialog();
   closeShareDialog();
   getElement("share").onclick = null;
-  for (const id of ["guide-title", "guide-verification", "guide-key", "guide-text"]) getElement(id).replaceChildren();
+  for (const id of ["guide-title", "guide-verification", "guide-note", "guide-key", "guide-text"])
+    getElement(id).replaceChildren();
   getElement("guide-title").removeAttribute("lang");
   URL.revokeObjectURL(downloadLink.href);
   downloadLink.href = "./";

@@ -2,6 +2,7 @@
 
 import { getElement } from "./dom.js";
 import { formatMessage, translateDocument } from "./localization.js";
+import { settings } from "./settings.js";
 import { showMessage, startProgress } from "./status.js";
 
 /** Leaves the latest submission for main.js, which stops the event before it reaches this listener. */
@@ -20,4 +21,10 @@ getElement("main-script").addEventListener("error", () => {
 });
 
 // Unlike DOMContentLoaded, this does not wait for main.js.
-document.addEventListener("readystatechange", translateDocument, { once: true });
+document.addEventListener("readystatechange", prepareDocument, { once: true });
+
+function prepareDocument(): void {
+  translateDocument();
+  if (settings.nearbyPrefix) getElement("nearby").hidden = false;
+  else getElement("nearby").remove();
+}

@@ -2,14 +2,15 @@
 
 import { expandTag, getLanguageDirection } from "../src/renderer/language.js";
 import type { RendererMessages } from "../src/renderer/options.js";
-import { readMetaJson } from "./dom.js";
+import { getElement, readMetaJson } from "./dom.js";
 import ENGLISH_MESSAGES from "./messages.json" with { type: "json" };
 
 export type MessageName = keyof typeof ENGLISH_MESSAGES;
 
 /** A template, or one for each plural category of its `count` parameter. */
 type Message = string | (Partial<Record<Intl.LDMLPluralRule, string>> & { other: string });
-type Translation = Partial<Record<MessageName, Message>> & Partial<RendererMessages> & { title?: string };
+type Translation = Partial<Record<MessageName, Message>> &
+  Partial<RendererMessages> & { title?: string; emergencyNotice?: string; homeKey?: string };
 
 const DEFAULT_LANGUAGE = "en";
 
@@ -52,6 +53,7 @@ export function translateDocument(): void {
     element.textContent = formatMessage(name);
     if (!(name in translation)) Object.assign(element, { lang: DEFAULT_LANGUAGE, dir: "ltr" });
   }
-  const { title } = translation;
+  const { title, emergencyNotice } = translation;
+  if (emergencyNotice) getElement("emergency-notice").textContent = emergencyNotice;
   if (title) for (const element of document.querySelectorAll("title, #title")) element.textContent = title;
 }

@@ -1,13 +1,17 @@
 // Connects the page's controls to the client. It puts no term, key or title in the URL, the history or the tab's title.
 
 import { type Client, type ClientConfig, createClient, type OperationOptions } from "../src/browser.js";
+import { renderTitle } from "../src/renderer/title.js";
 import { getElement, readMetaJson } from "./dom.js";
 import { describeError } from "./errors.js";
 import { closeGuides, showGuide, showPendingGuide } from "./guide-history.js";
 import { drawGuide } from "./guide-view.js";
+import { connectHome } from "./home-view.js";
 import { formatMessage } from "./localization.js";
+import { createPostcodeKey, describeNearbyKey, locateCellKey } from "./nearby-keys.js";
 import { measureClockOffsetMs } from "./origin-clock.js";
 import { describeResults, showHits } from "./results-view.js";
+import { settings } from "./settings.js";
 import { takeSharedKey } from "./shared-link.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
 
@@ -23,12 +27,13 @@ const pendingClient = createClient(config, {
 const pendingRenderer = import("../src/renderer/index.js");
 
 interface Action {
-  kind: "searching" | "opening";
+  kind: "searching" | "opening" | "locating";
   text: string;
 }
 
 /** The action whose outcome the reader is waiting for. */
 let currentAction: Action | undefined;
+let hasStartedAction = false;
 /** The status of the listed results, which returns with them when a guide is closed. */
 let resultsDescription = "";
 
@@ -41,6 +46,7 @@ async function runAction<T>(
   // A double tap makes one request.
   if (currentAction?.kind === action.kind && currentAction.text === action.text) return;
   currentAction = action;
+  hasStartedAction = true;
   startProgress(action.kind);
   try {
     const result = await request(await pendingClient, {
@@ -82,8 +88,10 @@ function openGuide(key: string, absenceMessage: "notFound" | "removedGuide" = "n
     { kind: "opening", text: key },
     (client, options) => Promise.all([client.get(key, options), pendingRenderer]),
     ([result, renderer]) => {
-      if (result.status !== "found")
-        return showMessage("status", formatMessage(absenceMessage, { version: result.version }));
+      if (result.status !== "found") {
+        const messageName = describeNearbyKey(key)?.absenceMessage ?? absenceMessage;
+        return showMessage("status", formatMessage(messageName, { version: result.version }));
+      }
       showMessage("status", resultsDescription);
       const notice = formatMessage("verified", { version: result.version });
       showGuide(() => drawGuide({ key, record: result, notice }, renderer, followKeyLink));
@@ -98,6 +106,17 @@ function followKeyLink(key: string): void {
     showMessage("status", resultsDescription);
   });
   void openGuide(key);
+}
+
+async function openNearestClinics(): Promise<void> {
+  const action: Action = { kind: "locating", text: "" };
+  currentAction = action;
+  showMessage("status", formatMessage("locating"));
+  const key = await locateCellKey();
+  if (currentAction !== action) return;
+  if (key) return openGuide(key);
+  currentAction = undefined;
+  showMessage("alert", formatMessage("errorLocation"));
 }
 
 /** The key stays in its field, so that the reader can repeat a lookup that was refused. */
@@ -134,7 +153,7 @@ function clearPage(): void {
   clearResults();
   showMessage("status", "");
   for (const form of document.forms) form.reset();
-  getElement<HTMLDetailsElement>("key-details").open = false;
+  for (const details of document.querySelectorAll("details")) details.open = false;
   // A field's undo history outlasts a reset.
   for (const input of document.querySelectorAll("input")) input.replaceWith(input.cloneNode());
 }
@@ -143,6 +162,12 @@ openSharedLink();
 addEventListener("hashchange", openSharedLink);
 connectForm("search-form", "term", searchTitles);
 connectForm("key-form", "key", openGuide);
+if (settings.nearbyPrefix) {
+  connectForm("postcode-form", "postcode", (postcode) => openGuide(createPostcodeKey(postcode)));
+  Object.assign(getElement("locate"), { disabled: false, onclick: openNearestClinics });
+}
+// The browser's own order would reverse the groups of a phone number in right-to-left text.
+renderTitle(getElement("emergency-notice"), getElement("emergency-notice").textContent ?? "");
 getElement("clear").addEventListener("click", () => {
   clearPage();
   // Closing a guide moves the focus, and the focus in a field would open a phone's keyboard.
@@ -159,3 +184,10 @@ getElement("operators").textContent = formatMessage("operators", { names: operat
 // On load, because a request on focus or on a keystroke would show operators how long the term took to type.
 const pendingPreparation = pendingClient.then((client) => (currentAction ? undefined : client.prepare("search")));
 Promise.all([pendingPreparation, pendingRenderer]).catch(() => showMessage("alert", formatMessage("errorStart")));
+connectHome({
+  // A reader who came by a link, or has already started, is not made to share the connection with this lookup.
+  pendingStart: pendingPreparation.then(() => !hasStartedAction),
+  fetchRecord: async (key) => (await pendingClient).get(key, { decodingAllowanceMs: DECODING_ALLOWANCE_MS }),
+  pendingRenderer,
+  onKeyLink: followKeyLink,
+});

@@ -10,7 +10,7 @@ export function showMessage(region: "status" | "alert", text: string): void {
 }
 
 /** The style sheet delays the indicator, so that it appears only during a long wait. */
-export function startProgress(messageName: "searching" | "opening"): void {
+export function startProgress(messageName: "searching" | "opening" | "locating"): void {
   showMessage("status", formatMessage(messageName));
   updateProgress(0);
   getElement("progress").hidden = false;

@@ -17,8 +17,8 @@ export async function runTpir(...parameters: string[]): Promise<string> {
 }
 
 /** Starts `tpir web serve` on a free port. */
-export function servePage(configFile: string): Promise<{ url: string; stop: () => void }> {
-  return startPageServer("web", "serve", "--config", configFile);
+export function servePage(configFile: string, ...options: string[]): Promise<{ url: string; stop: () => void }> {
+  return startPageServer("web", "serve", "--config", configFile, ...options);
 }
 
 export async function startPageServer(...command: string[]): Promise<{ url: string; stop: () => void }> {

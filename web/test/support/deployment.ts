@@ -25,8 +25,8 @@ export class ProxiedDeployment {
     this.configFile = join(cluster.temporaryDirectory, "proxied.toml");
   }
 
-  static async create(scheme: "http" | "https" = "http"): Promise<ProxiedDeployment> {
-    const cluster = await TestCluster.create();
+  static async create(scheme: "http" | "https" = "http", records?: object[]): Promise<ProxiedDeployment> {
+    const cluster = await TestCluster.create(records);
     const deployment = new ProxiedDeployment(cluster, await loadConfig(cluster.configFile));
     if (scheme === "https") deployment.certificate = await createCertificate(cluster.temporaryDirectory);
     for (const operator of deployment.config.operators) {

@@ -86,7 +86,7 @@ export class Reader {
     );
   }
 
-  async submitText(inputSelector: "#term" | "#key", text: string): Promise<void> {
+  async submitText(inputSelector: "#term" | "#key" | "#postcode", text: string): Promise<void> {
     if (await this.isVisible("#guide")) await this.traverseHistory(-1);
     await this.page.$eval(
       inputSelector,

@@ -191,7 +191,7 @@ fn a_relay_serves_an_exported_page() {
     let fixture = Fixture::with_synthetic_cluster("--relays 1");
     fs::create_dir(fixture.get_path("assets")).unwrap();
     for (name, content) in [
-        ("index.html", "%OPERATOR_URLS% %TRANSLATIONS% %CONFIG% %TITLE%"),
+        ("index.html", "%OPERATOR_URLS% %TRANSLATIONS% %CONFIG% %TITLE% %SETTINGS% %NOTICE%"),
         ("tpir_wasm_bg.wasm", "module"),
         ("tpir_wasm_bg.wasm.gz", "compressed module"),
     ] {

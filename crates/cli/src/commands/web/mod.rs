@@ -11,6 +11,8 @@ use std::process::ExitCode;
 
 use site::{AssetArguments, Site, SiteArguments};
 
+const SPANISH_MESSAGES: &str = include_str!("../../../assets/translations/es.json");
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -35,8 +37,20 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },
-    /// Print the page's English text as JSON, for translation.
-    Messages(AssetArguments),
+    /// Print the page's text as JSON, for translation.
+    Messages {
+        /// A language model wrote the Spanish text, so have it reviewed.
+        #[arg(long, value_name = "TAG", default_value = "en")]
+        language: Language,
+        #[command(flatten)]
+        assets: AssetArguments,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Language {
+    En,
+    Es,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -46,7 +60,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             crate::runtime::block_on(server::serve_page(asset_directory, move || Ok(index_html.clone()), listen))?;
         }
         Action::Export { site, output } => Site::load(site)?.export_files(&output)?,
-        Action::Messages(assets) => print!("{}", assets.read_messages()?),
+        Action::Messages { language: Language::En, assets } => print!("{}", assets.read_messages()?),
+        Action::Messages { language: Language::Es, .. } => print!("{SPANISH_MESSAGES}"),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -11,12 +11,13 @@ use tpir_client::sans_io::Session;
 use tpir_client::{ClientConfig, EndpointPolicy};
 
 use super::translations::{load_translations, read_translation};
+use crate::commands::generate::{DEFAULT_NEARBY_PREFIX, parse_prefix};
 
 const INDEX_FILE: &str = "index.html";
 const MESSAGES_FILE: &str = "messages.json";
 const MODULE_FILE: &str = "tpir_wasm_bg.wasm";
 const PREVIEW_SCRIPT: &str = "preview.js";
-const PLACEHOLDERS: [&str; 4] = ["%OPERATOR_URLS%", "%TRANSLATIONS%", "%CONFIG%", "%TITLE%"];
+const PLACEHOLDERS: [&str; 6] = ["%OPERATOR_URLS%", "%TRANSLATIONS%", "%CONFIG%", "%TITLE%", "%SETTINGS%", "%NOTICE%"];
 
 #[derive(clap::Args)]
 pub struct SiteArguments {
@@ -29,6 +30,15 @@ pub struct SiteArguments {
     /// A directory with one translation of `tpir web messages` for each language, such as es.json and pt-BR.json.
     #[arg(long, value_name = "DIR")]
     translations: Option<PathBuf>,
+    /// The key of a record that the page shows below the search box, such as index/start.
+    #[arg(long, value_name = "KEY", value_parser = parse_key)]
+    home: Option<String>,
+    /// Offer a search for clinics by postcode or position. PREFIX is that of `tpir generate nearby`.
+    #[arg(long, value_name = "PREFIX", num_args = 0..=1, default_missing_value = DEFAULT_NEARBY_PREFIX, value_parser = parse_prefix)]
+    nearby: Option<String>,
+    /// Text that the page always shows, also while no server answers, such as whom to call in an emergency.
+    #[arg(long, value_name = "TEXT")]
+    emergency_notice: Option<String>,
     #[command(flatten)]
     assets: AssetArguments,
 }
@@ -68,7 +78,9 @@ impl Site {
             None => BTreeMap::new(),
         };
         let (server_urls, translations) = (format_server_urls(&config)?, serde_json::to_string(&translations)?);
-        let texts = [server_urls, translations, serde_json::to_string(&config)?, arguments.title];
+        let settings = serde_json::json!({"homeKey": arguments.home, "nearbyPrefix": arguments.nearby}).to_string();
+        let notice = arguments.emergency_notice.unwrap_or_default();
+        let texts = [server_urls, translations, serde_json::to_string(&config)?, arguments.title, settings, notice];
         Ok(Self { index_html: fill_template(&asset_directory, texts)?, asset_directory })
     }
 
@@ -79,7 +91,7 @@ impl Site {
             "{} has no {PREVIEW_SCRIPT}; run web/build.sh of this version of tpir",
             asset_directory.display()
         );
-        let html = fill_template(asset_directory, [String::new(), "{}".into(), record_json, "Preview".into()])?;
+        let html = fill_template(asset_directory, ["", "{}", &record_json, "Preview", "{}", ""].map(String::from))?;
         Ok(html.replacen("src=\"main.js\"", &format!("src=\"{PREVIEW_SCRIPT}\""), 1))
     }
 
@@ -99,8 +111,12 @@ impl Site {
     }
 }
 
+fn parse_key(text: &str) -> Result<String, tpir_table::TableError> {
+    tpir_table::validate_key(text.as_bytes()).map(|()| text.into())
+}
+
 /// `texts` replace [`PLACEHOLDERS`].
-fn fill_template(asset_directory: &Path, texts: [String; 4]) -> Result<String> {
+fn fill_template(asset_directory: &Path, texts: [String; PLACEHOLDERS.len()]) -> Result<String> {
     let template_path = asset_directory.join(INDEX_FILE);
     let mut index_html =
         fs::read_to_string(&template_path).with_context(|| format!("cannot read {}", template_path.display()))?;

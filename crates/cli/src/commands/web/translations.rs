@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Replaces `--title`. The English text has no such message.
-const TITLE_MESSAGE: &str = "title";
+/// These replace `--title`, `--emergency-notice` and `--home`. The English text has no such messages.
+const OPTION_MESSAGES: [&str; 3] = ["title", "emergencyNotice", "homeKey"];
 const COUNT_PARAMETER: &str = "count";
 const PLURAL_CATEGORIES: [&str; 6] = ["zero", "one", "two", "few", "many", "other"];
 
@@ -88,7 +88,7 @@ fn is_language_tag(tag: &str) -> bool {
 fn validate_message(name: &str, message: &Message, english: &Translation) -> Result<()> {
     let expected_parameters = match english.get(name) {
         Some(english_message) => english_message.list_parameters(),
-        None if name == TITLE_MESSAGE => BTreeSet::new(),
+        None if OPTION_MESSAGES.contains(&name) => BTreeSet::new(),
         None => bail!("the page has no message of this name; `tpir web messages` lists them"),
     };
     if let Message::Plural(forms) = message {

@@ -1,0 +1,41 @@
+# Links, A to Z pages and nearby clinics from ordinary records
+
+## Problem
+
+The page fetched one guide and ended. `36303` found no hospital, because only a hospital's own ZIP code was a keyword. Each feature had to add no way to leak, so each is a
+set of records that an editor's command writes, and one ordinary lookup for each tap.
+
+## Decisions
+
+- **The generators end in `import`.** They write a temporary file and import it below their prefix, which gives the comparison, quotas, pacing, history and reverts without new
+  code. The cost is a temporary file of about 1.2 KB for each list.
+- **Generated records have no titles and no words.** With titles, 246,052 lists would enter the search index. Without words, one list serves every language, and the page adds
+  the heading. An untitled record's only highest heading became its title for the same reason.
+- **A to Z pages split at the least hash in the middle half of a list.** Pages of fixed length would all change after one insertion. A trie of prefixes is stable too, but
+  MedQuAD's titles start with a few questions, which gives long chains and many pages of one entry. Neither was built. In the test, 20 insertions among 10,000 titles
+  change at most 100 pages in all.
+- **A map cell is 1/20 degree.** The page must compute one key without knowing where clinics are, so cells cannot adapt to density. At 1/10 degree a reader could be 8 km from the
+  centre. With a radius of 10 km, the US has 203,803 cells.
+- **The home record is not fetched after a link.** Fetching it on Back would show operators how long the guide was read, although Back makes no request otherwise. Fetching it
+  right after the guide would wait for the guide's drawing. A button leaves the choice with the reader.
+- **Links are rewritten at import, in the source.** A mapping in the page would leave other clients with external links, and could not list broken ones. The rewrite is in the
+  row decoder, so that the comparison and the write see the same value.
+
+## Measurements
+
+MedQuAD's 2,173 guides and the 5,384 hospitals in one local cluster on four shared cores, at a load average of about 50, once each. The ZIP codes are those of the npm package
+`zipcodes` 8.0.0, and their centres stand in for the hospitals' positions. One hospital's code is not among them.
+
+| Command | Records | First run | Unchanged |
+|---|--:|--:|--:|
+| `generate index` | 83 | 0.3 s | 0.2 s |
+| `generate nearby` | 246,052 | 46 s | 15 s |
+
+A separate haversine scan of all hospitals checked every postcode's list and every tenth cell's, 62,630 in all. One differed, in the tenth place, between two hospitals that are
+both listed at 28.5 miles.
+
+Of the 2,173 plain MedQuAD answers, `import` warned of Markdown in 612 while any bullet counted, and in 5 once a bullet had to precede a number.
+
+## Wrong guesses
+
+- I declared the classes of Markdown's own output in a `style` element. Chromium reported a violation of the page's policy for each Markdown record, while parsing it.

@@ -1,0 +1,55 @@
+// The keys of the lists that `tpir generate nearby` writes. Each postcode and each position has exactly one.
+
+import { formatMessage, type MessageName } from "./localization.js";
+import { settings } from "./settings.js";
+
+/** crates/owner/editor/src/generate/nearby.rs has the same grid. */
+const CELLS_PER_DEGREE = 20;
+/** Far longer than it takes to compute a key, so that the time of its lookup does not depend on the position. */
+const LOOKUP_DELAY_MS = 100;
+const POSITION_OPTIONS: PositionOptions = { timeout: 30_000, maximumAge: 60_000 };
+
+const [postcodePrefix, cellPrefix] = [`${settings.nearbyPrefix}postcode/`, `${settings.nearbyPrefix}cell/`];
+
+export interface NearbyList {
+  title: string;
+  note: string;
+  absenceMessage: MessageName;
+}
+
+/** Applies the rule of `normalize_postcode` in crates/owner/editor/src/generate/clinics.rs. */
+export function createPostcodeKey(postcode: string): string {
+  return (
+    postcodePrefix +
+    postcode
+      .normalize("NFKC")
+      .replace(/[^\p{Alphabetic}\p{N}]/gu, "")
+      .toUpperCase()
+  );
+}
+
+/** Resolves at a fixed delay after the position has arrived, or to `undefined` if the browser gives none. */
+export function locateCellKey(): Promise<string | undefined> {
+  return new Promise((resolve) => {
+    const onPosition = ({ coords }: GeolocationPosition): void => {
+      setTimeout(() => resolve(key), LOOKUP_DELAY_MS);
+      const longitude = coords.longitude === 180 ? -180 : coords.longitude;
+      const key =
+        cellPrefix + [coords.latitude, longitude].map((degrees) => Math.floor(degrees * CELLS_PER_DEGREE)).join();
+    };
+    if (navigator.geolocation)
+      navigator.geolocation.getCurrentPosition(onPosition, () => resolve(undefined), POSITION_OPTIONS);
+    else resolve(undefined);
+  });
+}
+
+/** Returns the page's text for the list `key`, or `undefined` if `key` is that of another record. */
+export function describeNearbyKey(key: string): NearbyList | undefined {
+  if (!settings.nearbyPrefix) return undefined;
+  if (key.startsWith(postcodePrefix)) {
+    const title = formatMessage("postcodeTitle", { postcode: key.slice(postcodePrefix.length) });
+    return { title, note: formatMessage("postcodeNote"), absenceMessage: "postcodeNotFound" };
+  }
+  if (!key.startsWith(cellPrefix)) return undefined;
+  return { title: formatMessage("cellTitle"), note: formatMessage("cellNote"), absenceMessage: "cellNotFound" };
+}
