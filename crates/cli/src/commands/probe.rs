@@ -28,11 +28,15 @@ pub struct ProbeArguments {
     /// PEM file of the CAs that issued the browser URLs' certificates [default: the operating system's CAs].
     #[arg(long = "browser-ca", value_name = "FILE")]
     browser_ca_file: Option<PathBuf>,
+    /// Check that browsers are served even if no operator has a browser URL.
+    #[arg(long = "browsers")]
+    expects_browsers: bool,
 }
 
 impl ProbeArguments {
     pub fn create_probe(&self) -> Result<Probe> {
         let probe = Probe::new(tpir_files::load_config(&self.config)?, Duration::from_millis(self.max_latency_ms))?;
+        let probe = probe.expect_browsers(self.expects_browsers);
         Ok(match &self.browser_ca_file {
             Some(path) => probe.with_browser_roots(tpir_transport::browser::load_roots(path)?),
             None => probe,

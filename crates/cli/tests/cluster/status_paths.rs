@@ -66,3 +66,34 @@ fn status_fails_only_when_some_kind_of_reader_has_no_path() {
     let report = run_status(&fixture, &ClientConfig { direct_fallback: Some(false), ..config }, 3);
     assert!(report["lookup_refusal"].as_str().unwrap().contains("direct_fallback"), "{report}");
 }
+
+#[test]
+fn operators_without_a_public_port_serve_through_relays_and_count_as_down_directly() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.wait_for_relays(7);
+    let close_operators = |count: usize, closes_endpoints: bool| {
+        let mut config = fixture.load_client_config();
+        for operator in &mut config.operators[..count] {
+            operator.browser_urls.clear();
+            if closes_endpoints {
+                operator.endpoints = vec![fixture.ports.get_address(100).to_string()];
+            }
+        }
+        config
+    };
+    let report = run_status(&fixture, &close_operators(2, true).without_relays(), 0);
+    assert!(report["operators"][1]["endpoints"][0]["faults"]["down"].is_string(), "{report}");
+    assert!(run_status(&fixture, &close_operators(2, true), 0)["fallback_refusal"].is_null());
+    for (config, expected_refusal) in [
+        (close_operators(3, true), "4 operators serve without"),
+        (close_operators(3, false), "4 operators serve browsers"),
+    ] {
+        let report = run_status(&fixture, &config, 0);
+        assert!(report["fallback_refusal"].as_str().unwrap().starts_with(expected_refusal), "{report}");
+        assert!(report["relays"][0]["serves_browsers"] == true, "{report}");
+    }
+
+    assert!(run_status(&fixture, &close_operators(7, false), 0)["fallback_refusal"].is_null());
+    let text = String::from_utf8(fixture.run_command("status --config changed.toml --browsers")).unwrap();
+    assert!(text.contains("readers have no fallback from the relays: 0 operators serve browsers"), "{text}");
+}

@@ -47,6 +47,7 @@ pub struct Probe {
     max_latency: Duration,
     /// `None` for the operating system's CAs.
     browser_roots: Option<RootCertStore>,
+    expects_browsers: bool,
 }
 
 impl Probe {
@@ -54,8 +55,16 @@ impl Probe {
     pub fn new(config: ClientConfig, max_latency: Duration) -> Result<Self, ClientError> {
         let factory = create_direct_factory(&config)?;
         let (verifier, wrap) = (config.create_verifier(), Box::new(|transport| transport));
-        let probe =
-            Self { config, is_config_outdated: false, verifier, factory, wrap, max_latency, browser_roots: None };
+        let probe = Self {
+            config,
+            is_config_outdated: false,
+            verifier,
+            factory,
+            wrap,
+            max_latency,
+            browser_roots: None,
+            expects_browsers: false,
+        };
         // Rejects a configuration that no reader could use.
         probe.factory.create_client(probe.create_transport(), Default::default())?;
         Ok(probe)
@@ -65,6 +74,12 @@ impl Probe {
     #[must_use]
     pub fn with_browser_roots(self, roots: RootCertStore) -> Self {
         Self { browser_roots: Some(roots), ..self }
+    }
+
+    /// Checks the browsers' paths even if no operator has a browser URL.
+    #[must_use]
+    pub fn expect_browsers(self, expects_browsers: bool) -> Self {
+        Self { expects_browsers, ..self }
     }
 
     /// Passes each new set of connections through `wrap`.

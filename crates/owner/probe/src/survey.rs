@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 use tpir_client::Transport;
-use tpir_pir::OperatorId;
+use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
     DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
@@ -33,12 +33,18 @@ impl Probe {
         let surveys = self.config.operators.iter().map(|operator| self.survey_operator(&*transport, operator));
         let mut report = Report {
             operators: join_all(surveys).await,
-            // No page can be exported unless every operator lists a URL.
-            serves_browsers: self.config.operators.iter().all(|operator| !operator.browser_urls.is_empty()),
+            serves_browsers: self.expects_browsers || self.has_browser_urls(),
             ..Report::default()
         };
         report.raise_newest_version(report.operators.iter().filter_map(|operator| operator.version).max());
         report
+    }
+
+    /// Returns whether the configuration shows that browsers are among the readers. Without relays, no page can be exported
+    /// unless five operators list a URL.
+    fn has_browser_urls(&self) -> bool {
+        let count = self.config.operators.iter().filter(|operator| !operator.browser_urls.is_empty()).count();
+        count >= if self.config.relay_urls.is_empty() { QUORUM_SIZE } else { 1 }
     }
 
     async fn survey_operator(&self, transport: &dyn Transport, operator: &OperatorDescriptor) -> OperatorReport {

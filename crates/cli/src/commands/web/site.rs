@@ -21,7 +21,7 @@ const PLACEHOLDERS: [&str; 6] = ["%OPERATOR_URLS%", "%TRANSLATIONS%", "%CONFIG%"
 
 #[derive(clap::Args)]
 pub struct SiteArguments {
-    /// The client configuration, such as DIR/client.toml. Every operator needs `browser_urls`.
+    /// The client configuration, such as DIR/client.toml. It needs relays, or five operators with `browser_urls`.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// The heading of the page.

@@ -10,6 +10,7 @@ use super::endpoints::{EndpointPolicy, EndpointPool};
 pub enum InvalidConfig {
     #[error("the configuration must list operators 1 to {OPERATOR_COUNT} in order")]
     OperatorSet,
+    /// A browser tolerates that for two operators, and with relays for all.
     #[error("operator {operator} has an empty `{field}` list")]
     NoEndpoint { operator: OperatorId, field: &'static str },
     #[error(transparent)]
@@ -31,12 +32,12 @@ pub(super) fn create_endpoint_pools(
     if policy == EndpointPolicy::Browser {
         validate_browser_urls(operators)?;
     }
-    let create_pool = |descriptor: &OperatorDescriptor| {
-        let (field, addresses) = match policy {
-            EndpointPolicy::Browser => ("browser_urls", &descriptor.browser_urls),
-            EndpointPolicy::Sticky | EndpointPolicy::Spread => ("endpoints", &descriptor.endpoints),
-        };
-        EndpointPool::new(addresses, policy).ok_or(InvalidConfig::NoEndpoint { operator: descriptor.id, field })
+    let create_pool = |descriptor: &OperatorDescriptor| match policy {
+        EndpointPolicy::Browser => Ok(EndpointPool::new(&descriptor.browser_urls, policy)),
+        _ if descriptor.endpoints.is_empty() => {
+            Err(InvalidConfig::NoEndpoint { operator: descriptor.id, field: "endpoints" })
+        }
+        EndpointPolicy::Sticky | EndpointPolicy::Spread => Ok(EndpointPool::new(&descriptor.endpoints, policy)),
     };
     operators.iter().map(create_pool).collect()
 }

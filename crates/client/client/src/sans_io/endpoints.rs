@@ -17,6 +17,8 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 pub(super) const STALL_MARGIN: Duration = Duration::from_millis(300);
 /// Bounds the connection attempts that false advertisements can cause.
 const MAX_PROBE_COUNT: usize = 2;
+/// Stands for an operator without a browser URL. No request to it is permitted.
+const CLOSED_URL: &str = "https://closed.tpir.invalid";
 
 /// How a client distributes requests over one operator's endpoints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,10 +65,15 @@ struct Entry {
 }
 
 impl EndpointPool {
-    /// Returns `None` if `addresses` is empty.
-    pub(super) fn new(addresses: &[String], policy: EndpointPolicy) -> Option<Self> {
-        let entries = addresses.iter().map(|address| Entry::new(address, true)).collect();
-        (!addresses.is_empty()).then_some(Self { policy, entries, sticky_endpoint: None })
+    /// The pool is [closed](Self::is_closed) if `addresses` is empty.
+    pub(super) fn new(addresses: &[String], policy: EndpointPolicy) -> Self {
+        let addresses = addresses.iter().map(String::as_str).chain(addresses.is_empty().then_some(CLOSED_URL));
+        Self { policy, entries: addresses.map(|address| Entry::new(address, true)).collect(), sticky_endpoint: None }
+    }
+
+    /// Returns whether the operator serves this client only through relays.
+    pub(super) fn is_closed(&self) -> bool {
+        &*self.entries[0].address == CLOSED_URL
     }
 
     /// Chooses the endpoint of a request sent at `now`. Other operators have answered requests sent at

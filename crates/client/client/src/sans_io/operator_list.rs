@@ -169,16 +169,18 @@ impl OperatorList {
         let operators = Vec::from_iter(adoption.signed_operators.iter().enumerate().map(select_descriptor));
         create_endpoint_pools(&operators, self.policy).ok()?;
         let replaced = OperatorSet::ALL
-            .filter(|id| is_replacement(&self.configured[id.index()], &operators[id.index()]))
+            .filter(|id| is_replacement(&self.configured[id.index()], &operators[id.index()], self.policy))
             | self.adoption.iter().chain([adoption]).filter_map(|adoption| adoption.replaced).collect();
         (replaced.len() <= 1).then(|| (operators, replaced.iter().next()))
     }
 }
 
-/// Returns whether a field that decides who can read a share has changed. The CA authenticates every address.
-fn is_replacement(old: &OperatorDescriptor, new: &OperatorDescriptor) -> bool {
+/// Returns whether a client with `policy` would send shares to a server under `new` that may have been a stranger under `old`.
+/// The CA authenticates every address, and a browser URL authenticates itself.
+fn is_replacement(old: &OperatorDescriptor, new: &OperatorDescriptor, policy: EndpointPolicy) -> bool {
     let OperatorDescriptor { ca_certificate_pem, browser_urls, id: _, name: _, mirror_address: _, endpoints: _ } = new;
-    *ca_certificate_pem != old.ca_certificate_pem || *browser_urls != old.browser_urls
+    let adds_url = browser_urls.iter().any(|url| !old.browser_urls.contains(url));
+    *ca_certificate_pem != old.ca_certificate_pem || policy == EndpointPolicy::Browser && adds_url
 }
 
 /// Returns whether a server that a client with `policy` accepts under `old` may be a stranger under `new`.

@@ -120,7 +120,17 @@ impl Operators {
 
     /// Returns the operators that may receive no share at `now`. They count as down.
     pub(super) fn list_blocked(&self, now: Duration) -> OperatorSet {
-        self.excluded | OperatorSet::ALL.filter(|operator| self.is_rate_limited(operator, now))
+        self.excluded | self.list_closed() | OperatorSet::ALL.filter(|operator| self.is_rate_limited(operator, now))
+    }
+
+    /// Returns the operators that have no endpoint for this client. They count as down.
+    pub(super) fn list_closed(&self) -> OperatorSet {
+        OperatorSet::ALL.filter(|operator| self.get_endpoint_pool(operator).is_closed())
+    }
+
+    /// Returns whether enough operators have an endpoint for this client.
+    pub(super) fn has_direct_quorum(&self) -> bool {
+        self.list_closed().len() <= MAX_FAULT_COUNT
     }
 
     /// Returns how long three operators, so one honest one, still accept no request.
@@ -200,6 +210,7 @@ impl Operators {
     pub(super) fn list_unreachable(&self) -> OperatorSet {
         OperatorSet::ALL.filter(|operator| !self.operators[operator.index()].endpoints.has_live_endpoint())
             | self.excluded
+            | self.list_closed()
     }
 
     /// Returns the unreachable operators that have failed a new connection, so did not merely close an old one, both

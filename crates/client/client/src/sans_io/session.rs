@@ -89,12 +89,19 @@ impl Session {
     fn from_parts(
         config: &ClientConfig,
         policy: EndpointPolicy,
-        relays: Option<Relays>,
+        mut relays: Option<Relays>,
     ) -> Result<Self, InvalidConfig> {
         if relays.is_none() && !config.allows_direct_path() {
             return Err(InvalidConfig::NoPath);
         }
         let operators = Operators::new(create_endpoint_pools(&config.operators, policy)?);
+        match (&mut relays, operators.list_closed().iter().next()) {
+            (Some(relays), _) => relays.set_direct_quorum(operators.has_direct_quorum()),
+            (None, Some(operator)) if !operators.has_direct_quorum() => {
+                return Err(InvalidConfig::NoEndpoint { operator, field: "browser_urls" });
+            }
+            (None, _) => {}
+        }
         let verifier = ManifestCache::new(config)?;
         Ok(Self(Arc::new(Mutex::new(SessionState {
             statuses: Statuses::default(),

@@ -60,12 +60,13 @@ impl Session {
     /// Returns `false` for a request to an operator that a root document has removed, and for a share to one that it may
     /// have removed. A driver cancels such a request, even a queued one, and reports it as failed. For a share, the
     /// result turns `false` only when [`Self::get_trust_revision`] rises. It is also `false` for a request that was created
-    /// during its operator's [rate limit](Self::handle_rate_limit).
+    /// during its operator's [rate limit](Self::handle_rate_limit), and for a browser's request to an operator without a URL.
     pub fn is_request_permitted(&self, context: &RequestContext) -> bool {
         let state = self.lock();
         let is_share = matches!(context.kind, RequestKind::Query { .. });
         context.trust_revision >= state.operator_revisions[context.operator.index()]
             && !state.operators.is_rate_limited(context.operator, context.sent_at)
+            && !state.operators.get_endpoint_pool(context.operator).is_closed()
             && !(is_share && state.operators.excluded.contains(context.operator))
             && (state.operator_list.lacks_descriptors()
                 || !state.operator_list.list_excluded().contains(context.operator))
@@ -154,6 +155,9 @@ impl SessionState {
             self.operator_revisions[operator.index()] = self.trust_revision;
             self.operators.reset_operator(operator, endpoints);
             self.operator_chains.forget_chain(operator);
+        }
+        if let Some(relays) = &mut self.relays {
+            relays.set_direct_quorum(self.operators.has_direct_quorum());
         }
     }
 

@@ -167,3 +167,22 @@ fn client_still_contacts_any_address_that_an_operator_advertises() {
     simulation.run_lookups(2, Duration::from_secs(1));
     assert!(simulation.requests.iter().any(|request| request.endpoint == address));
 }
+
+#[test]
+fn browser_treats_two_operators_without_a_url_as_down_and_rejects_a_third() {
+    let mut config = create_config();
+    [1, 4].into_iter().for_each(|index: usize| config.operators[index].browser_urls.clear());
+    for seed in 0..50 {
+        let mut simulation = Simulation::new(seed, |request| Server::default().handle_request(request));
+        simulation.session = Session::new(&config, EndpointPolicy::Browser).unwrap();
+        // Enough for the periodic heads of a busy client.
+        for completion in simulation.run_lookups(40, INTERVAL) {
+            assert_eq!(completion.get_outcome().attempt_count(), 1);
+            assert!(completion.latency < Duration::from_millis(200), "{seed}: {:?}", completion.latency);
+        }
+        assert!(simulation.requests.iter().all(|request| ![2, 5].contains(&request.operator.get())));
+    }
+    config.operators[6].browser_urls.clear();
+    let error = Session::new(&config, EndpointPolicy::Browser).err().unwrap();
+    assert_eq!(error.to_string(), "operator 2 has an empty `browser_urls` list");
+}

@@ -329,16 +329,20 @@ fn second_operator_is_never_replaced_across_updates_and_restarts() {
 }
 
 #[test]
-fn certificate_authorities_and_browser_urls_count_as_replacements_but_addresses_do_not() {
+fn only_a_certificate_authority_and_for_a_browser_a_new_url_count_as_replacements() {
+    use EndpointPolicy::{Browser, Sticky};
     type Change = fn(&mut OperatorDescriptor);
-    let changes: [(Change, &[u8]); 3] = [
-        (|operator| operator.ca_certificate_pem.push('x'), &[]),
-        (|operator| operator.browser_urls.push(format!("https://other-{}.invalid", operator.id)), &[]),
-        (|operator| operator.endpoints = vec![format_address(operator.id, 1)], &[1, 2]),
+    let add_url: Change = |operator| operator.browser_urls.push(format!("https://other-{}.invalid", operator.id));
+    let changes: [(EndpointPolicy, Change, &[u8]); 5] = [
+        (Sticky, |operator| operator.ca_certificate_pem.push('x'), &[]),
+        (Sticky, |operator| operator.endpoints = vec![format_address(operator.id, 1)], &[1, 2]),
+        (Sticky, add_url, &[1, 2]),
+        (Browser, add_url, &[]),
+        (Browser, |operator| operator.browser_urls.clear(), &[1, 2]),
     ];
-    for (change, expected_ids) in changes {
+    for (policy, change, expected_ids) in changes {
         let owner = Owner::new().change_operators(&[1, 2], change);
-        let mut simulation = Simulation::new(0, |request| owner.handle_request(request));
+        let mut simulation = Simulation::new(0, |request| owner.handle_request(request)).with_policy(policy);
         assert_lookups_succeed(&mut simulation, 20);
         assert_eq!(list_changed_operators(&simulation.session), expected_ids);
         assert_eq!(simulation.session.is_config_outdated(), expected_ids.is_empty());

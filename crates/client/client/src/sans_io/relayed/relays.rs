@@ -31,7 +31,9 @@ pub type WallClock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 pub(in crate::sans_io) struct Relays {
     pub(super) relays: Vec<Relay>,
+    /// Whether the configuration allows the direct path, and five operators have an endpoint on it.
     pub(super) allows_direct_path: bool,
+    is_fallback_configured: bool,
     /// Whether the driver's HTTP cache may hold parts, which makes it worth a round trip to ask for them by name.
     pub(super) has_http_cache: bool,
     pub(super) clock: WallClock,
@@ -115,6 +117,11 @@ impl FailureCause {
 }
 
 impl Relays {
+    /// Without a quorum, going direct would only show the client's address to the operators.
+    pub(in crate::sans_io) fn set_direct_quorum(&mut self, has_direct_quorum: bool) {
+        self.allows_direct_path = self.is_fallback_configured && has_direct_quorum;
+    }
+
     pub(in crate::sans_io) fn new(config: &ClientConfig, has_http_cache: bool, clock: WallClock) -> Self {
         Self {
             relays: config
@@ -123,6 +130,7 @@ impl Relays {
                 .map(|url| Relay { url: url.as_str().into(), ..Relay::default() })
                 .collect(),
             allows_direct_path: config.allows_direct_path(),
+            is_fallback_configured: config.allows_direct_path(),
             has_http_cache,
             clock,
             keys: KeyCache::default(),

@@ -1,5 +1,6 @@
 //! Root documents that arrive through a relay, or that it withholds.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tpir_table::synthetic::generate_key;
 
 use super::driver::TestClient;
 use super::model::{Model, create_set};
-use crate::driver::START_TIME;
+use crate::driver::{Response, START_TIME};
 
 /// Returns a client with the configuration of `old`, and no fallback, whose relays behave as `relay`.
 fn create_client(old: &Model, mut relay: Model) -> TestClient<'static> {
@@ -129,4 +130,26 @@ fn a_client_without_the_fallback_returns_from_a_rival_chain() {
     client.now += Duration::from_secs(100);
     let result = client.run_lookup(&generate_key(1));
     assert!(result.is_ok(), "serial {}: {result:?}", client.reader.session.get_trust().root.serial);
+}
+
+#[test]
+fn a_browser_uses_operators_without_urls_through_relays_and_never_goes_direct_to_fewer_than_five() {
+    let old = Model::new();
+    for closed_count in [3, 7] {
+        let new = old.sign_document(|next| {
+            next.update.operators[..closed_count].iter_mut().for_each(|operator| operator.browser_urls.clear());
+        });
+        // The client is configured either before or after the operators have dropped their URLs.
+        for configured in [&old, &new] {
+            let (mut relay, is_down) = (new.clone(), Cell::new(false));
+            let config = configured.create_config(true);
+            let mut client = TestClient::from_config(configured, &config, EndpointPolicy::Browser, |request| {
+                if is_down.get() { Response::CONNECTION_REFUSED } else { relay.handle_request(request) }
+            });
+            run_lookups(&mut client);
+            assert!(!client.reader.session.is_config_outdated());
+            is_down.set(true);
+            assert!(client.run_lookup(&generate_key(1)).is_err() && client.direct_requests.is_empty());
+        }
+    }
 }
