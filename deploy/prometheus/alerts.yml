@@ -180,6 +180,12 @@ groups:
         annotations:
           summary: The direct path refuses readers, so they depend on the relays.
 
+      - alert: TpirEndpointShared
+        expr: max_over_time(tpir_probe_endpoint_fault{fault="shared"}[1h]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The browser URL ends at a server that can also read another operator's shares.
+
       - alert: TpirEndpointLying
         expr: max_over_time(tpir_probe_endpoint_fault{fault="lying"}[1h]) == 1
         labels: { severity: critical }
@@ -187,7 +193,7 @@ groups:
           summary: The endpoint sent a reply that contradicts the signed table.
 
       - alert: TpirEndpointFaulty
-        expr: avg_over_time(tpir_probe_endpoint_fault{fault!="lying"}[10m]) > 0.5
+        expr: avg_over_time(tpir_probe_endpoint_fault{fault!~"lying|shared"}[10m]) > 0.5
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -365,7 +365,14 @@ tests:
       - { series: 'tpir_probe_endpoint_fault{operator="faulty",fault="lying"}', values: "0 1 0+0x18" }
       - { series: 'tpir_probe_endpoint_fault{operator="healthy",fault="lying"}', values: "0+0x20" }
       - { series: 'tpir_probe_endpoint_fault{operator="healthy",fault="slow"}', values: "1+0x20" }
+      - { series: 'tpir_probe_endpoint_fault{operator="faulty",fault="shared"}', values: "0 1 0+0x18" }
     alert_rule_test:
+      - alertname: TpirEndpointShared
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { operator: faulty, fault: shared, severity: critical }
+            exp_annotations:
+              summary: The browser URL ends at a server that can also read another operator's shares.
       - alertname: TpirEndpointLying
         eval_time: 20m
         exp_alerts:

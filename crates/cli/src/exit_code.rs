@@ -10,3 +10,5 @@ pub const REFUSED: u8 = 3;
 pub const EDITS_STOPPED: u8 = 4;
 /// `tpir status`: edits work, but would stop with one publisher replica fewer.
 pub const NO_MARGIN: u8 = 5;
+/// `tpir status`: one server can read the shares of several operators.
+pub const NOT_PRIVATE: u8 = 6;

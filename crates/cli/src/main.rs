@@ -61,7 +61,7 @@ enum Command {
     BenchControl(commands::bench_control::Arguments),
     /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
     Check(commands::check::Arguments),
-    /// Name the endpoints that lie, fail, lag or are slow. Exits with 3 if lookups are refused.
+    /// Name the endpoints that lie, fail, lag or are slow. Exits with 3 if lookups are refused, and 6 if they are not private.
     Status(commands::status::Arguments),
     /// Repeat the operator checks of `status`, and serve the findings as Prometheus metrics.
     Probe(commands::probe::Arguments),

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
-use tpir_probe::Probe;
+use tpir_probe::{Probe, fetch_release};
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
 use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
@@ -31,7 +31,7 @@ pub struct Arguments {
     /// if they would stop with one replica fewer.
     #[arg(long, value_name = "FILE")]
     editor_config: Option<PathBuf>,
-    /// Print {newest_version, lookup_refusal, fallback_refusal, is_config_outdated, operators, relays, publishers, edits}.
+    /// Print {newest_version, privacy_failure, lookup_refusal, fallback_refusal, is_config_outdated, operators, relays, publishers, edits}.
     #[arg(long)]
     json: bool,
 }
@@ -65,6 +65,7 @@ struct PublisherStatus {
     address: String,
     #[serde(flatten)]
     status: Option<ReplicaStatus>,
+    release: Option<String>,
     error: Option<String>,
 }
 
@@ -78,6 +79,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         print_report(&report)?;
     }
     Ok(match report.edits {
+        _ if report.lookups.privacy_failure.is_some() => exit_code::NOT_PRIVATE.into(),
         _ if report.lookups.lookup_refusal.is_some() => exit_code::REFUSED.into(),
         Some(EditAvailability::Stopped { .. }) => exit_code::EDITS_STOPPED.into(),
         Some(EditAvailability::NoMargin { .. }) => exit_code::NO_MARGIN.into(),
@@ -123,13 +125,14 @@ async fn fetch_publisher_statuses(config: Option<EditorConfig>) -> Result<Vec<Pu
     let revocations = Revocations::new(config.revoked_node_keys.iter().map(|key| key.0));
     let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?.with_revocations(&revocations);
     let requests = config.publishers.into_iter().map(async |address| {
-        let result = fetch_replica_status(HttpClient::new(&address, &tls)).await;
-        PublisherStatus { address, error: format_error(&result), status: result.ok() }
+        let client = HttpClient::new(&address, &tls);
+        let (result, release) = tokio::join!(fetch_replica_status(&client), fetch_release(&client));
+        PublisherStatus { address, release, error: format_error(&result), status: result.ok() }
     });
     Ok(join_all(requests).await)
 }
 
-async fn fetch_replica_status(client: HttpClient) -> Result<ReplicaStatus> {
+async fn fetch_replica_status(client: &HttpClient) -> Result<ReplicaStatus> {
     let body =
         timeout(REQUEST_TIMEOUT, client.get(STATUS_PATH, MAX_REPLICA_STATUS_BYTES)).await.context("no reply")??;
     Ok(serde_json::from_slice(&body)?)
@@ -139,10 +142,20 @@ fn format_error<T>(result: &Result<T>) -> Option<String> {
     result.as_ref().err().map(|error| format!("{error:#}"))
 }
 
+fn format_distinct(values: impl Iterator<Item = String>) -> String {
+    let values = Vec::from_iter(BTreeSet::from_iter(values));
+    if values.is_empty() { "-".into() } else { values.join(",") }
+}
+
+fn format_latency(latency_ms: Option<u64>) -> String {
+    format_optional(latency_ms.map(|latency_ms| format!("{latency_ms} ms")))
+}
+
 fn print_report(report: &Report) -> Result<()> {
     let operator_rows = report.lookups.operators.iter().map(|operator| {
         let serving_count = operator.serving_endpoint_count;
-        let devices = BTreeSet::from_iter(operator.endpoints.iter().filter_map(|endpoint| endpoint.device.as_deref()));
+        let releases = operator.endpoints.iter().filter(|endpoint| endpoint.version.is_some());
+        let releases = releases.map(|endpoint| &endpoint.release).chain([&operator.mirror_release]);
         [
             format!("operator {}", operator.id),
             operator.name.clone(),
@@ -150,7 +163,9 @@ fn print_report(report: &Report) -> Result<()> {
             format_optional(operator.version),
             format_optional(operator.lag),
             format_optional(operator.endpoints.iter().filter_map(|endpoint| endpoint.root_serial).min()),
-            if devices.is_empty() { "-".into() } else { Vec::from_iter(devices).join(",") },
+            format_distinct(operator.endpoints.iter().filter_map(|endpoint| endpoint.device.clone())),
+            format_latency(operator.latency_ms),
+            format_distinct(releases.map(|release| format_optional(release.as_ref()))),
             format_optional(
                 operator
                     .iterate_all_endpoints()
@@ -170,6 +185,8 @@ fn print_report(report: &Report) -> Result<()> {
             "-".into(),
             "-".into(),
             "-".into(),
+            format_latency(endpoint.latency_ms),
+            format_optional(endpoint.release.as_ref()),
             format_optional(endpoint.faults.keys().min().map(|fault| fault.get_name())),
         ]
     });
@@ -182,11 +199,13 @@ fn print_report(report: &Report) -> Result<()> {
             "-".into(),
             "-".into(),
             "-".into(),
+            "-".into(),
+            format_optional(publisher.release.as_ref()),
             format_optional(publisher.error.as_ref()),
         ]
     });
     print_table(
-        ["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "DEVICE", "FAULT"],
+        ["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "DEVICE", "LATENCY", "RELEASE", "FAULT"],
         operator_rows.chain(relay_rows).chain(publisher_rows),
     )?;
     writeln!(stdout())?;
@@ -213,6 +232,9 @@ fn print_report(report: &Report) -> Result<()> {
             stdout(),
             "The configuration is outdated: the owner has changed operators. These are the current ones."
         )?;
+    }
+    if let Some(reason) = &report.lookups.privacy_failure {
+        writeln!(stdout(), "Lookups are not private: {reason}.")?;
     }
     match (&report.lookups.lookup_refusal, &report.lookups.fallback_refusal) {
         (Some(reason), _) => writeln!(stdout(), "Lookups are refused: {reason}.")?,

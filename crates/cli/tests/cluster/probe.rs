@@ -249,7 +249,7 @@ fn probe_exports_each_endpoints_faults() {
 }
 
 #[test]
-fn status_names_expiring_and_missing_public_certificates() {
+fn status_names_expiring_missing_and_shared_public_certificates() {
     let fixture = Fixture::new();
     fixture.run_command(&fixture.format_up_command("--synthetic 100x100 --relays 0 --browser-tls --no-start"));
     let mut authorities = String::new();
@@ -292,6 +292,16 @@ fn status_names_expiring_and_missing_public_certificates() {
     fixture.kill_operators(&[3]);
     fixture.start_cluster("");
     assert!(run_status(3).contains("4 operators serve browsers"));
+
+    // One certificate for several operators is what a common proxy presents.
+    for name in ["benchmark.crt", "benchmark.key"] {
+        fixture.write_file(&format!("scan-5-r0-s0/{name}"), fixture.read_file(&format!("scan-4-r0-s0/{name}")));
+    }
+    fixture.kill_operators(&[5]);
+    fixture.start_cluster("");
+    let text = run_status(6);
+    assert!(text.contains("Lookups are not private: the browser URLs of operators 4, 5 share"), "{text}");
+    assert!(text.contains("is shared: it has a certificate key in common with operator 4"), "{text}");
 }
 
 #[test]

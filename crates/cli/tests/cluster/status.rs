@@ -26,3 +26,17 @@ fn edits_are_reported_as_stopped_while_the_leaders_disk_is_too_full() {
         wait_until("the gauge is 1", || fetch_metric(address, "tpir_publisher_disk_full") == Some(1.0));
     }
 }
+
+#[test]
+fn status_shows_the_release_of_every_node_and_the_latency_of_each_operator() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.wait_for_relays(7);
+    let version = String::from_utf8(fixture.run_command("--version")).unwrap();
+    let expected_release = version.trim().strip_prefix("tpir ").unwrap();
+    let output = fixture.create_command("status --config client.toml --editor-config editor.toml").output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    let rows = Vec::from_iter(text.lines().skip(1).take_while(|line| !line.is_empty()));
+    // An operator's row would list two releases if its mirror's differed or were unknown.
+    assert!(rows.len() == 7 + 2 + 3 && rows.iter().all(|row| row.contains(&format!(" {expected_release} "))), "{text}");
+    assert!(rows[..9].iter().all(|row| row.contains(" ms ")), "{text}");
+}

@@ -19,6 +19,8 @@ pub const QUERY_PATH: &str = "/v1/query";
 pub const REPORT_PATH: &str = "/v1/report";
 /// An empty request returns the name of the device that scans the records, as text. Lookups do not use it.
 pub const DEVICE_PATH: &str = "/v1/device";
+/// Every node returns its release and commit, as text. Lookups do not use it.
+pub const RELEASE_PATH: &str = "/v1/release";
 
 /// Upper bound on the bytes of a request or reply other than its share, answer or metadata.
 pub const MAX_ENVELOPE_BYTES: usize = SignedManifest::MAX_BYTES + 256;

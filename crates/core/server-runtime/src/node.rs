@@ -150,7 +150,7 @@ impl Node {
     ) -> Result<()> {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
-        let router = router.merge(self.0.root.clone().build_router());
+        let router = router.merge(self.0.root.clone().build_router()).merge(crate::build_info::build_release_router());
         let metrics = &monitoring.connection_metrics;
         let max_connections = compute_max_connections(&config.limits);
         let mut service =

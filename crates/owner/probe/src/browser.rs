@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use rustls::RootCertStore;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tpir_protocol::browser_url::is_loopback_url;
 use tpir_protocol::deployment::OperatorDescriptor;
@@ -14,8 +14,9 @@ use tpir_protocol::lookup::{HEAD_PATH, MAX_HEAD_REPLY_BYTES};
 use tpir_transport::browser::{BrowserServer, create_browser_tls_config};
 use tpir_transport::tls::{get_crypto_provider, parse_authority};
 
+use crate::shared_servers::ServerIdentity;
 use crate::survey::encode_head_request;
-use crate::{BrowserUrlReport, EndpointReport, Fault, Probe};
+use crate::{BrowserUrlReport, Fault, Probe};
 
 /// Covers name resolution, two handshakes and a head request.
 pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -31,8 +32,7 @@ static SYSTEM_ROOTS: LazyLock<RootCertStore> = LazyLock::new(|| {
 impl Probe {
     pub(crate) async fn check_browser_urls(&self, operator: &OperatorDescriptor) -> Vec<BrowserUrlReport> {
         let check_url = async |url: &String| {
-            let endpoint = EndpointReport { address: url.clone(), ..EndpointReport::default() };
-            let mut report = BrowserUrlReport { endpoint, certificate_expiry_timestamp: None };
+            let mut report = BrowserUrlReport::new(url);
             let result = timeout(CHECK_TIMEOUT, self.check_browser_url(operator, url, &mut report)).await;
             if let Err(error) = result.with_context(|| format!("no reply from {url}")).flatten() {
                 report.endpoint.add_fault(Fault::Down, error);
@@ -69,7 +69,7 @@ impl Probe {
         Ok(roots)
     }
 
-    /// Connects as a browser does, and records when the certificate expires. Returns `None` for a URL without TLS.
+    /// Connects as a browser does, and records the server and when its certificate expires. Returns `None` for a URL without TLS.
     pub(crate) async fn check_certificate(
         &self,
         url: &str,
@@ -85,7 +85,10 @@ impl Probe {
         let roots = self.list_browser_roots(url, own_ca)?;
         let server = BrowserServer::resolve_url(url, create_browser_tls_config(roots, get_crypto_provider())?).await?;
         let chain = server.fetch_certificate_chain().await.context("a browser cannot connect")?;
-        let (_, leaf) = x509_parser::parse_x509_certificate(chain.first().context("the server sent no certificate")?)?;
+        let certificate = chain.first().context("the server sent no certificate")?;
+        let addresses = lookup_host(&server.address).await?.map(|address| address.ip());
+        report.server = Some(ServerIdentity::new(url, addresses, certificate.clone())?);
+        let (_, leaf) = x509_parser::parse_x509_certificate(certificate)?;
         let (not_before, not_after) = (leaf.validity().not_before.timestamp(), leaf.validity().not_after.timestamp());
         report.certificate_expiry_timestamp = Some(not_after);
         let remaining_seconds = not_after - SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() as i64;

@@ -13,8 +13,10 @@ mod metrics;
 mod operators;
 mod paths;
 mod reader;
+mod release;
 mod report;
 mod request;
+mod shared_servers;
 mod survey;
 
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_
 use tpir_table::{ManifestVerifier, MatrixId};
 
 pub use metrics::encode_metrics;
+pub use release::fetch_release;
 pub use report::{BrowserUrlReport, EndpointReport, Fault, OperatorReport, RelayReport, Report};
 
 use crate::request::Route;
@@ -116,6 +119,7 @@ impl Probe {
         self.check_lag(&mut report).await;
         report.count_serving_operators();
         self.check_paths(&mut report).await;
+        report.find_shared_servers();
         report.summarize(self.max_latency, self.config.allows_direct_path());
         Ok(report)
     }

@@ -4,16 +4,20 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
+use futures::TryFutureExt;
 use futures::future::{join, join_all};
+use http::Request;
 use tokio::time::timeout;
 use tpir_client::{ClientConfig, ClientFactory, ClientOptions, EndpointPolicy, Transport};
+use tpir_protocol::lookup::RELEASE_PATH;
 use tpir_transport::browser::RelayTls;
 
 use crate::browser::CHECK_TIMEOUT;
 use crate::browser_transport::BrowserTransport;
 use crate::reader::{LOOKUP_TIMEOUT, generate_key};
+use crate::release::{MAX_RELEASE_BYTES, read_release};
 use crate::report::sanitize_evidence;
-use crate::{BrowserUrlReport, EndpointReport, Fault, Probe, RelayReport, Report};
+use crate::{BrowserUrlReport, Fault, Probe, RelayReport, Report};
 
 impl Probe {
     /// Adds the relays to `report`, and the result of a browser's direct lookup unless it is already known to fail.
@@ -32,14 +36,14 @@ impl Probe {
 
     async fn check_relay(&self, url: &str, serves_browsers: bool) -> RelayReport {
         let config = ClientConfig { relay_urls: vec![url.into()], direct_fallback: Some(false), ..self.config.clone() };
-        let endpoint = EndpointReport { address: url.into(), ..EndpointReport::default() };
-        let (mut report, started_at) =
-            (BrowserUrlReport { endpoint, certificate_expiry_timestamp: None }, Instant::now());
+        let (mut report, started_at) = (BrowserUrlReport::new(url), Instant::now());
         let native_lookup = async {
             let factory = ClientFactory::new(&config)?;
             let transport = (self.wrap)(Arc::new(factory.create_transport(Arc::default())));
-            let version = fetch_random_key(&factory, transport, EndpointPolicy::Sticky).await?;
-            anyhow::Ok((version, started_at.elapsed()))
+            let version = fetch_random_key(&factory, transport.clone(), EndpointPolicy::Sticky).await?;
+            let (latency, request) = (started_at.elapsed(), Request::get([url, RELEASE_PATH].concat()));
+            let reply = transport.fetch_from_relay(url, request.body(Default::default())?, MAX_RELEASE_BYTES);
+            anyhow::Ok((version, latency, read_release(reply.map_ok(|reply| reply.body)).await))
         };
         let browser_lookup = async {
             if serves_browsers {
@@ -53,8 +57,8 @@ impl Probe {
         let (serves_native_clients, serves_browsers) =
             (native_result.is_ok(), serves_browsers && browser_result.is_ok());
         match native_result {
-            Ok((version, latency)) => {
-                report.endpoint.version = Some(version);
+            Ok((version, latency, release)) => {
+                (report.endpoint.version, report.endpoint.release) = (Some(version), release);
                 report.endpoint.record_latency(latency);
             }
             Err(error) => report.endpoint.add_fault(Fault::Down, error),

@@ -5,12 +5,19 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use serde::Serialize;
-use tpir_pir::{OperatorId, QUORUM_SIZE};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, QUORUM_SIZE};
+
+use crate::shared_servers::ServerIdentity;
+
+/// A new reader waits for about five round trips, so this fraction of the latency limit in each uses half of it.
+const ROUND_TRIP_DIVISOR: u32 = 10;
 
 /// What is wrong with an endpoint, gravest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
+    /// A browser URL has an address, a key or a certificate in common with another operator's.
+    Shared,
     /// It sent an answer or metadata that contradicts the signed table, or two different answers to one query.
     Lying,
     /// It serves no signed version.
@@ -25,10 +32,12 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 6] = [Self::Lying, Self::Down, Self::Failing, Self::Lagging, Self::Slow, Self::Expiring];
+    pub const ALL: [Self; 7] =
+        [Self::Shared, Self::Lying, Self::Down, Self::Failing, Self::Lagging, Self::Slow, Self::Expiring];
 
     pub fn get_name(self) -> &'static str {
         match self {
+            Self::Shared => "shared",
             Self::Lying => "lying",
             Self::Down => "down",
             Self::Failing => "failing",
@@ -42,6 +51,8 @@ impl Fault {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub newest_version: Option<u64>,
+    /// Why one party can read the shares of several operators, or `None` if the round found no sign of that.
+    pub privacy_failure: Option<String>,
     /// Why readers are refused, or `None` if lookups work.
     pub lookup_refusal: Option<String>,
     /// Why readers would be refused if every relay failed. `None` if they would not, or if there are no relays.
@@ -88,6 +99,10 @@ pub struct OperatorReport {
     pub version: Option<u64>,
     /// The difference from the newest version number. `None` for an operator that serves none.
     pub lag: Option<u64>,
+    /// The highest `min_latency_ms` of its endpoints.
+    pub latency_ms: Option<u64>,
+    /// As for [`EndpointReport::release`].
+    pub mirror_release: Option<String>,
     pub serving_endpoint_count: usize,
     /// Why each of the other endpoints does not serve.
     pub errors: Vec<String>,
@@ -95,12 +110,20 @@ pub struct OperatorReport {
     pub browser_urls: Vec<BrowserUrlReport>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct BrowserUrlReport {
     #[serde(flatten)]
     pub endpoint: EndpointReport,
     /// In seconds since the Unix epoch. `None` unless a certificate was verified.
     pub certificate_expiry_timestamp: Option<i64>,
+    #[serde(skip)]
+    pub(crate) server: Option<ServerIdentity>,
+}
+
+impl BrowserUrlReport {
+    pub(crate) fn new(url: &str) -> Self {
+        Self { endpoint: EndpointReport { address: url.into(), ..EndpointReport::default() }, ..Self::default() }
+    }
 }
 
 impl OperatorReport {
@@ -118,8 +141,12 @@ pub struct EndpointReport {
     pub root_serial: Option<u64>,
     /// The device on which it claims to scan, such as `cpu` or `cuda:0`.
     pub device: Option<String>,
+    /// The release and commit that it claims to run. Release 0.3.1 does not say.
+    pub release: Option<String>,
     /// Of its slowest reply.
     pub latency_ms: Option<u64>,
+    /// Of its fastest reply. For a scan server, that is about one round trip.
+    pub min_latency_ms: Option<u64>,
     /// Zero if no reader's quorum included the endpoint, which then has not been checked for lies.
     pub answer_count: usize,
     /// The first evidence of each fault.
@@ -137,7 +164,9 @@ impl EndpointReport {
     }
 
     pub(crate) fn record_latency(&mut self, latency: Duration) {
-        self.latency_ms = self.latency_ms.max(Some(latency.as_millis() as u64));
+        let latency_ms = latency.as_millis() as u64;
+        self.latency_ms = self.latency_ms.max(Some(latency_ms));
+        self.min_latency_ms = Some(self.min_latency_ms.unwrap_or(latency_ms).min(latency_ms));
     }
 
     pub(crate) fn is_lying(&self) -> bool {
@@ -170,6 +199,7 @@ impl Report {
                 endpoint.add_fault(Fault::Slow, format_args!("a reply took {latency_ms} ms"));
             }
         }
+        self.find_distant_endpoints(max_latency / ROUND_TRIP_DIVISOR);
         let forbidden = (!allows_direct_path).then(|| "the configuration sets direct_fallback = false".to_owned());
         let direct_refusal = forbidden.clone().or_else(|| self.direct_refusals.find_refusal());
         if self.relays.is_empty() {
@@ -182,6 +212,25 @@ impl Report {
         let refusal = native_refusal.or_else(|| direct_refusal.clone().filter(|_| lacks_browser_relay));
         self.lookup_refusal = refusal.map(|reason| format!("no relay serves them, and {reason}"));
         self.fallback_refusal = direct_refusal.filter(|_| allows_direct_path);
+    }
+
+    /// Compares each endpoint with the third-nearest operator, so that the probe's own link counts for nothing.
+    fn find_distant_endpoints(&mut self, max_excess: Duration) {
+        for operator in &mut self.operators {
+            operator.latency_ms = operator.endpoints.iter().filter_map(|endpoint| endpoint.min_latency_ms).max();
+        }
+        let mut latencies = Vec::from_iter(self.operators.iter().filter_map(|operator| operator.latency_ms));
+        latencies.sort_unstable();
+        let Some(&typical_ms) = latencies.get(MAX_FAULT_COUNT) else { return };
+        for endpoint in self.operators.iter_mut().flat_map(|operator| &mut operator.endpoints) {
+            let is_distant = |ms: &u64| Duration::from_millis(ms.saturating_sub(typical_ms)) > max_excess;
+            if let Some(latency_ms) = endpoint.min_latency_ms.filter(is_distant) {
+                let evidence = format_args!(
+                    "its fastest reply took {latency_ms} ms, and three operators' {typical_ms} ms or less"
+                );
+                endpoint.add_fault(Fault::Slow, evidence);
+            }
+        }
     }
 
     /// Records a refusal of the direct path if too few operators serve, whatever the readers' results were.
@@ -197,6 +246,39 @@ impl Report {
         } else if self.serves_browsers && browser_count < QUORUM_SIZE {
             self.direct_refusals.browser =
                 Some(format!("{browser_count} operators serve browsers at their URLs; a lookup needs {QUORUM_SIZE}"));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operator_is_slow_if_every_reply_takes_much_longer_than_the_others() {
+        let create_operator = |(id, round_trip_ms): (OperatorId, u64)| {
+            let mut endpoint = EndpointReport::default();
+            [900, round_trip_ms].into_iter().for_each(|ms| endpoint.record_latency(Duration::from_millis(ms)));
+            OperatorReport {
+                id,
+                name: String::new(),
+                version: None,
+                lag: None,
+                latency_ms: None,
+                mirror_release: None,
+                serving_endpoint_count: 1,
+                errors: Vec::new(),
+                endpoints: vec![endpoint],
+                browser_urls: Vec::new(),
+            }
+        };
+        for (round_trips_ms, expected_count) in [([5, 5, 10, 110, 111, 200, 200], 3), ([300; 7], 0)] {
+            let operators = OperatorId::all().zip(round_trips_ms).map(create_operator).collect();
+            let mut report = Report { operators, ..Report::default() };
+            report.summarize(crate::DEFAULT_MAX_LATENCY, true);
+            let is_slow = |operator: &&OperatorReport| operator.endpoints[0].faults.contains_key(&Fault::Slow);
+            assert_eq!(report.operators.iter().filter(is_slow).count(), expected_count);
+            assert_eq!(report.operators[6].latency_ms, Some(round_trips_ms[6]));
         }
     }
 }

@@ -4,15 +4,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::TryFutureExt;
+use futures::future::{join, join_all, join3};
 use tokio::time::{sleep, timeout};
 use tpir_client::Transport;
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
     DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
+    RELEASE_PATH,
 };
+use tpir_transport::{HttpClient, TlsClientConfig};
 
+use crate::release::{MAX_RELEASE_BYTES, fetch_release, read_release};
 use crate::{EndpointReport, Fault, OperatorReport, Probe, Report};
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,7 +59,10 @@ impl Probe {
                 Ok(Head { version, root_serial, advertised }) => {
                     (endpoint.version, endpoint.root_serial) = (Some(version), Some(root_serial));
                     endpoint.record_latency(started_at.elapsed());
-                    endpoint.device = fetch_device_name(transport, operator.id, address).await;
+                    let release = transport.post(operator.id, address, RELEASE_PATH, Bytes::new(), MAX_RELEASE_BYTES);
+                    let release = read_release(release.map_ok(|reply| reply.body));
+                    (endpoint.device, endpoint.release) =
+                        join(fetch_device_name(transport, operator.id, address), release).await;
                     (endpoint, advertised)
                 }
                 Err(error) => {
@@ -64,8 +71,13 @@ impl Probe {
                 }
             }
         };
-        let (surveys, browser_urls) =
-            join(join_all(operator.endpoints.iter().map(survey_endpoint)), self.check_browser_urls(operator)).await;
+        let mirror_release = async {
+            let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None).ok()?;
+            fetch_release(&HttpClient::new(&operator.mirror_address, &tls)).await
+        };
+        let surveys = join_all(operator.endpoints.iter().map(survey_endpoint));
+        let (surveys, browser_urls, mirror_release) =
+            join3(surveys, self.check_browser_urls(operator), mirror_release).await;
         let (mut endpoints, advertised): (Vec<_>, Vec<_>) = surveys.into_iter().unzip();
         let mut advertised = advertised.concat();
         advertised.retain(|address| is_valid_address(address) && !operator.endpoints.contains(address));
@@ -79,6 +91,8 @@ impl Probe {
             name: operator.name.clone(),
             version: versions.clone().max(),
             lag: None,
+            latency_ms: None,
+            mirror_release,
             serving_endpoint_count: versions.count(),
             errors: endpoints.iter().filter_map(|endpoint| endpoint.faults.get(&Fault::Down).cloned()).collect(),
             endpoints,
