@@ -64,9 +64,10 @@ impl Session {
     pub fn is_request_permitted(&self, context: &RequestContext) -> bool {
         let state = self.lock();
         let is_share = matches!(context.kind, RequestKind::Query { .. });
+        let is_blocked = state.operators.is_rate_limited(context.operator, context.sent_at)
+            || state.operators.get_endpoint_pool(context.operator).is_closed();
         context.trust_revision >= state.operator_revisions[context.operator.index()]
-            && !state.operators.is_rate_limited(context.operator, context.sent_at)
-            && !state.operators.get_endpoint_pool(context.operator).is_closed()
+            && !is_blocked
             && !(is_share && state.operators.excluded.contains(context.operator))
             && (state.operator_list.lacks_descriptors()
                 || !state.operator_list.list_excluded().contains(context.operator))
