@@ -65,7 +65,7 @@ enum Command {
     Status(commands::status::Arguments),
     /// Repeat the operator checks of `status`, and serve the findings as Prometheus metrics.
     Probe(commands::probe::Arguments),
-    /// Measure this machine's scan rate and print the hardware that each operator needs.
+    /// Measure this machine's scan rate and print the hardware that each operator and the relays need.
     Plan(commands::plan::Arguments),
     /// Run a whole deployment on this machine.
     #[command(subcommand)]

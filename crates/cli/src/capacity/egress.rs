@@ -4,6 +4,7 @@ use serde::Serialize;
 use tpir_pir::OPERATOR_COUNT;
 
 use super::plan::Plan;
+use super::relay::RelayPlan;
 
 /// A twelfth of a year, as cloud providers count it.
 const MONTH_SECONDS: f64 = 730.0 * 3600.0;
@@ -42,13 +43,16 @@ pub struct MonthlyEgress {
     pub total: Volume,
 }
 
-/// Returns the senders when readers contact the operators directly.
-pub fn list_direct_senders(plan: &Plan) -> Vec<Sender> {
-    vec![Sender {
-        role: "operator",
-        organisation_count: OPERATOR_COUNT,
-        bytes_per_lookup: plan.egress_bytes_per_lookup,
-    }]
+/// `plan` is that of an operator on the same path: behind `relays`, or without them on the direct path.
+pub fn list_senders(plan: &Plan, relays: Option<&RelayPlan>) -> Vec<Sender> {
+    let operators =
+        Sender { role: "operator", organisation_count: OPERATOR_COUNT, bytes_per_lookup: plan.egress_bytes_per_lookup };
+    let owner = relays.map(|relays| Sender {
+        role: "owner",
+        organisation_count: 1,
+        bytes_per_lookup: relays.egress_bytes_per_lookup,
+    });
+    [operators].into_iter().chain(owner).collect()
 }
 
 pub fn compute_monthly_egress(

@@ -6,6 +6,10 @@ use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_search::LOOKUP_COUNT;
 use tpir_table::Geometry;
 
+use super::costs::{
+    CONNECTION_BYTES, CONNECTION_CPU_SECONDS, DEVICE_QUERY_CPU_SECONDS, ENVELOPE_BYTES, INDEX_METADATA_BYTES,
+    LINK_ENVELOPE_BYTES, REQUEST_CPU_SECONDS, SEALED_QUERY_CPU_SECONDS, SEALING_BYTES,
+};
 use super::device::DeviceCapacity;
 
 /// The duration of a pass at the peak, which sets the batch.
@@ -13,22 +17,10 @@ const PASS_SECONDS: f64 = 0.06;
 /// A shard must be small enough that a host reads it from memory in this time.
 const MAX_READ_SECONDS: f64 = 0.096;
 /// Beyond this use of its cores, a host's threads queue, and lookups with stalled replies miss p99 <= 250 ms.
-const MAX_CPU_UTILIZATION: f64 = 0.75;
+pub(super) const MAX_CPU_UTILIZATION: f64 = 0.75;
 /// A scan server's memory is at most this multiple of its matrix, plus `PROCESS_BYTES`. It holds two during a relayout.
 const MEMORY_FACTOR: f64 = 2.3;
 const PROCESS_BYTES: f64 = 64e6;
-/// CPU time of HTTP/2 and system calls for each client query.
-const REQUEST_CPU_SECONDS: f64 = 50e-6;
-/// CPU time of a new connection with its head request.
-const CONNECTION_CPU_SECONDS: f64 = 600e-6;
-/// Headers, framing and the signed manifest of one request and its reply.
-const ENVELOPE_BYTES: f64 = 900.0;
-/// What a server sends in a TLS handshake, with a public certificate chain, and in a head reply.
-const CONNECTION_BYTES: f64 = 6000.0;
-/// CPU time of a query's proof and copies when a device scans. It measured 15 to 90 µs, falling as batches grow.
-const DEVICE_QUERY_CPU_SECONDS: f64 = 50e-6;
-/// The index's directory, dictionary and vocabulary, which a new reader downloads before its first search.
-const INDEX_METADATA_BYTES: f64 = 65e3;
 const MAX_BATCH_SIZE: usize = 1024;
 
 /// What the other operators do at the peak.
@@ -53,12 +45,36 @@ pub struct Requirements {
     pub searches_per_second: f64,
     pub index_geometry: Geometry,
     pub faults: Faults,
+    /// Whether the readers use relays instead of the direct path.
+    pub is_relayed: bool,
     pub host_core_count: u32,
     pub host_memory_bytes: f64,
     /// Traffic, both directions together, that occupies one core with TLS and the network stack.
     pub network_bytes_per_core_second: f64,
     /// Each scan host's device, or `None` if its CPU scans.
     pub device: Option<DeviceCapacity>,
+}
+
+impl Requirements {
+    /// Returns the lookups and searches, for each lookup.
+    pub(super) fn count_requests(&self) -> f64 {
+        1.0 + self.count_searches()
+    }
+
+    fn count_searches(&self) -> f64 {
+        self.searches_per_second / self.lookups_per_second
+    }
+
+    /// Sums `get_amount` over the queries that one member of the quorum receives for a lookup and its share of the searches.
+    pub(super) fn sum_over_queries(&self, get_amount: impl Fn(Geometry) -> usize) -> f64 {
+        let index_amount = self.count_searches() * LOOKUP_COUNT as f64 * get_amount(self.index_geometry) as f64;
+        get_amount(self.geometry) as f64 + index_amount
+    }
+
+    /// Returns the metadata that a new reader downloads, with that of its search.
+    pub(super) fn sum_metadata_bytes(&self) -> f64 {
+        self.metadata_bytes + self.count_searches().min(1.0) * INDEX_METADATA_BYTES
+    }
 }
 
 /// What each operator needs. Every scan server has a host of its own.
@@ -110,23 +126,28 @@ pub fn compute_plan(requirements: Requirements, mut get_scan_rate: impl FnMut(us
         Faults::TwoDown => (1.0, 1.0, QUORUM_SIZE),
         Faults::TwoLiars => (1.0, 2.0, QUORUM_SIZE),
     };
-    let search_count = requirements.searches_per_second / lookups_per_second;
-    let sum_over_queries = |get_amount: &dyn Fn(Geometry) -> usize| {
-        let index_amount = search_count * LOOKUP_COUNT as f64 * get_amount(requirements.index_geometry) as f64;
-        quorum_share * (get_amount(geometry) as f64 + index_amount)
-    };
+    let sum_over_queries =
+        |get_amount: &dyn Fn(Geometry) -> usize| quorum_share * requirements.sum_over_queries(get_amount);
     let has_liars = requirements.faults == Faults::TwoLiars;
     let query_count = sum_over_queries(&|_| 1);
     let scanned_bytes = sum_over_queries(&|geometry| geometry.matrix_bytes() as usize / 2);
-    let share_bytes = sum_over_queries(&|geometry| geometry.share_bytes());
-    let answer_bytes = query_count * ENVELOPE_BYTES
-        + sum_over_queries(&|geometry| if has_liars { geometry.full_answer_bytes() } else { geometry.answer_bytes() });
-    let metadata_bytes = requirements.metadata_bytes + search_count.min(1.0) * INDEX_METADATA_BYTES;
-    let egress_bytes =
-        answer_bytes + cold_share * (quorum_share * CONNECTION_BYTES + metadata_bytes / operator_count as f64);
+    let (mut share_bytes, row_bytes) = (
+        sum_over_queries(&|geometry| geometry.share_bytes()),
+        sum_over_queries(&|geometry| if has_liars { geometry.full_answer_bytes() } else { geometry.answer_bytes() }),
+    );
+    let answer_bytes = query_count * ENVELOPE_BYTES + row_bytes;
     let internal_bytes = (shards - 1.0) * (share_bytes + answer_bytes / shards);
-    let network_seconds = query_count * REQUEST_CPU_SECONDS
-        + cold_share * quorum_share * CONNECTION_CPU_SECONDS
+    let (egress_bytes, request_seconds) = if requirements.is_relayed {
+        // A search is one sealed query.
+        let sealed_count = quorum_share * requirements.count_requests();
+        share_bytes += sealed_count * SEALING_BYTES;
+        (row_bytes + sealed_count * LINK_ENVELOPE_BYTES, sealed_count * SEALED_QUERY_CPU_SECONDS)
+    } else {
+        let cold_bytes = quorum_share * CONNECTION_BYTES + requirements.sum_metadata_bytes() / operator_count as f64;
+        let connection_seconds = cold_share * quorum_share * CONNECTION_CPU_SECONDS;
+        (answer_bytes + cold_share * cold_bytes, query_count * REQUEST_CPU_SECONDS + connection_seconds)
+    };
+    let network_seconds = request_seconds
         + (share_bytes + egress_bytes + 2.0 * internal_bytes) / requirements.network_bytes_per_core_second;
 
     // The batch is what one replica's cores complete in a pass, and the scan rate rises with the batch.
@@ -170,11 +191,11 @@ pub fn compute_plan(requirements: Requirements, mut get_scan_rate: impl FnMut(us
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     /// An operator scans 4.9152 GB. A share has 24,000 bytes, and an answer 26,176 or 78,528.
-    const REQUIREMENTS: Requirements = Requirements {
+    pub const REQUIREMENTS: Requirements = Requirements {
         geometry: Geometry { group_count: 64_000, row_block_count: 400 },
         metadata_bytes: 100_000.0,
         lookups_per_second: 10_000.0,
@@ -182,6 +203,7 @@ mod tests {
         searches_per_second: 0.0,
         index_geometry: Geometry { group_count: 6_400, row_block_count: 40 },
         faults: Faults::TwoDown,
+        is_relayed: false,
         host_core_count: 8,
         host_memory_bytes: 32e9,
         network_bytes_per_core_second: 1e9,
@@ -204,6 +226,18 @@ mod tests {
             let plan = compute_plan(Requirements { faults, cold_share, ..REQUIREMENTS }, get_scan_rate).unwrap();
             assert!((plan.required_cores - expected_cores / 0.75).abs() < 1e-6, "{faults:?}: {plan:?}");
             assert_eq!((plan.shard_count, plan.replica_count), (1, expected_replica_count));
+        }
+    }
+
+    #[test]
+    fn behind_relays_an_operator_opens_sealed_queries_and_new_readers_cost_it_nothing() {
+        let egress_bytes = 26_176.0 + LINK_ENVELOPE_BYTES;
+        let network_seconds = SEALED_QUERY_CPU_SECONDS + (24_000.0 + SEALING_BYTES + egress_bytes) / 1e9;
+        for cold_share in [0.0, 1.0] {
+            let plan =
+                compute_plan(Requirements { is_relayed: true, cold_share, ..REQUIREMENTS }, get_scan_rate).unwrap();
+            assert!((plan.required_cores - (49.152 + 1e4 * network_seconds) / 0.75).abs() < 1e-6, "{plan:?}");
+            assert_eq!(plan.egress_bytes_per_lookup, egress_bytes);
         }
     }
 

@@ -1,4 +1,4 @@
-//! `tpir plan`: the hardware that each operator needs, and the monthly egress.
+//! `tpir plan`: the hardware that each operator and the relays need, and the monthly egress.
 
 use std::collections::HashMap;
 use std::num::{NonZeroU32, NonZeroU64};
@@ -12,8 +12,9 @@ use tpir_kernel::Kernel;
 use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
 
 use crate::capacity::{
-    Faults, MonthlyEgress, Requirements, Volume, compute_monthly_egress, compute_plan, estimate_index_size,
-    estimate_table_size, list_direct_senders, measure_device, measure_scan_rate,
+    DIRECTORY_BYTES_PER_ROW, Faults, MonthlyEgress, Plan, RelayPlan, Requirements, Volume, compute_monthly_egress,
+    compute_plan, compute_relay_plan, estimate_index_size, estimate_table_size, list_senders, measure_device,
+    measure_scan_rate,
 };
 use crate::output::{format_optional, print_table};
 
@@ -52,7 +53,7 @@ pub struct Arguments {
     /// Mean size of a key.
     #[arg(long, value_name = "BYTES", default_value_t = 11)]
     key_bytes: u32,
-    /// Cores of each scan host, of the same type as this machine's.
+    /// Cores of each scan host and relay host, of the same type as this machine's.
     #[arg(long = "host-cores", value_name = "COUNT", default_value = "8")]
     host_core_count: NonZeroU32,
     /// Memory of each scan host.
@@ -90,11 +91,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let device = arguments.device.open().with_context(|| format!("cannot use --device {}", arguments.device))?;
     let requirements = Requirements {
         geometry,
-        metadata_bytes: (geometry.row_count() + dictionary_bytes) as f64,
+        metadata_bytes: geometry.row_count() as f64 * DIRECTORY_BYTES_PER_ROW + dictionary_bytes as f64,
         cold_share: arguments.cold_share,
         searches_per_second: arguments.search_rate.into(),
         index_geometry: Geometry::choose(estimate_index_size(record_count), None)?,
         faults: if arguments.no_liars { Faults::TwoDown } else { Faults::TwoLiars },
+        is_relayed: false,
         lookups_per_second: peak_rate,
         host_core_count: arguments.host_core_count.get(),
         host_memory_bytes: f64::from(arguments.host_memory_gb.get()) * 1e9,
@@ -103,15 +105,18 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let kernel = arguments.kernel.unwrap_or_else(Kernel::detect);
     let mut scan_rates = HashMap::new();
-    let mut compute_plan_for = |faults| {
-        compute_plan(Requirements { faults, ..requirements }, |block_count, batch_size| {
+    let mut compute_plan_for = |faults, is_relayed| {
+        compute_plan(Requirements { faults, is_relayed, ..requirements }, |block_count, batch_size| {
             let measure = || measure_scan_rate(kernel, block_count, batch_size);
             *scan_rates.entry((block_count, batch_size.div_ceil(BATCH_PRECISION))).or_insert_with(measure)
         })
     };
-    let plan = compute_plan_for(requirements.faults)?;
-    let (two_down, no_faults) = (compute_plan_for(Faults::TwoDown)?, compute_plan_for(Faults::None)?);
-    let egress = compute_monthly_egress(&list_direct_senders(&no_faults), mean_rate, arguments.egress_price);
+    let plan = compute_plan_for(requirements.faults, false)?;
+    let (two_down, no_faults) = (compute_plan_for(Faults::TwoDown, false)?, compute_plan_for(Faults::None, false)?);
+    let (relayed_plan, relays) = (compute_plan_for(requirements.faults, true)?, compute_relay_plan(requirements));
+    let [egress, relayed_egress] =
+        [list_senders(&no_faults, None), list_senders(&compute_plan_for(Faults::None, true)?, Some(&relays))]
+            .map(|senders| compute_monthly_egress(&senders, mean_rate, arguments.egress_price));
     if arguments.json {
         let json = serde_json::json!({
             "kernel": kernel.name(),
@@ -121,12 +126,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "operator": plan,
             "operator_without_liars": two_down,
             "operator_without_faults": no_faults,
-            "monthly_egress": { "direct": egress },
+            "operator_behind_relays": relayed_plan,
+            "relays": relays,
+            "monthly_egress": { "direct": egress, "relayed": relayed_egress },
         });
         println!("{json}");
         return Ok(ExitCode::SUCCESS);
     }
-    let format_bandwidth = |bytes_per_second: f64| format!("{:.0} Mbit/s", bytes_per_second * 8.0 / 1e6);
     let scan_rate = match device.zip(requirements.device) {
         Some((device, capacity)) => {
             let (rate, percent) = (capacity.mask_bytes_per_second / 1e9, plan.device_utilization * 100.0);
@@ -157,18 +163,52 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         ("to readers", format_bandwidth(plan.egress_bytes_per_second)),
         ("between shards", format_bandwidth(plan.internal_bytes_per_second)),
     ];
-    print_table(["ITEM", "PER OPERATOR"], rows.into_iter().map(|(name, value)| [name.into(), value]))?;
-    print_egress(&egress)?;
+    print_items("PER OPERATOR, DIRECT", rows)?;
+    print_relayed_path(&relayed_plan, &relays)?;
+    print_egress([("direct", &egress), ("relayed", &relayed_egress)])?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_egress(egress: &MonthlyEgress) -> Result<()> {
-    let format_row = |name: String, volume: Volume| {
-        [name, format!("{:.1}", volume.bytes / 1e9), format_optional(volume.cost.map(|cost| format!("{cost:.2}")))]
-    };
-    let rows = egress.senders.iter().map(|row| format_row(format!("each {}", row.sender.role), row.volume));
-    println!("\nEgress at a mean of {} lookups/s, without faults:", egress.mean_lookups_per_second);
-    print_table(["SENDER", "GB PER MONTH", "COST PER MONTH"], rows.chain([format_row("total".into(), egress.total)]))
+fn format_bandwidth(bytes_per_second: f64) -> String {
+    format!("{:.0} Mbit/s", bytes_per_second * 8.0 / 1e6)
+}
+
+fn print_items(heading: &str, rows: impl IntoIterator<Item = (&'static str, String)>) -> Result<()> {
+    print_table(["ITEM", heading], rows.into_iter().map(|(name, value)| [name.into(), value]))
+}
+
+fn print_relayed_path(operator: &Plan, relays: &RelayPlan) -> Result<()> {
+    println!();
+    let operator_rows = [
+        ("replicas", operator.replica_count.to_string()),
+        ("cores", format!("{:.1} required, {} in whole hosts", operator.required_cores, operator.provisioned_cores)),
+        ("from relays", format_bandwidth(operator.ingress_bytes_per_second)),
+        ("to relays", format_bandwidth(operator.egress_bytes_per_second)),
+    ];
+    print_items("PER OPERATOR, BEHIND RELAYS", operator_rows)?;
+    println!();
+    let relay_rows = [
+        ("hosts", format!("{}, and one more to tolerate the loss of a host", relays.host_count)),
+        ("cores", format!("{:.1} required", relays.required_cores)),
+        ("received", format_bandwidth(relays.ingress_bytes_per_second)),
+        ("to readers", format_bandwidth(relays.reader_egress_bytes_per_second)),
+        ("to operators", format_bandwidth(relays.operator_egress_bytes_per_second)),
+    ];
+    print_items("ALL RELAYS", relay_rows)
+}
+
+fn print_egress(paths: [(&str, &MonthlyEgress); 2]) -> Result<()> {
+    println!("\nEgress at a mean of {} lookups/s, without faults:", paths[0].1.mean_lookups_per_second);
+    let rows = paths.into_iter().flat_map(|(path, egress)| {
+        let senders = egress.senders.iter().map(|row| {
+            let article = if row.sender.organisation_count > 1 { "each" } else { "the" };
+            (format!("{article} {}", row.sender.role), row.volume)
+        });
+        senders.chain([("total".into(), egress.total)]).map(move |(name, Volume { bytes, cost })| {
+            [path.into(), name, format!("{:.1}", bytes / 1e9), format_optional(cost.map(|cost| format!("{cost:.2}")))]
+        })
+    });
+    print_table(["PATH", "SENDER", "GB PER MONTH", "COST PER MONTH"], rows)
 }
 
 fn parse_non_negative(text: &str) -> Result<f64> {

@@ -202,10 +202,14 @@ fn plan_prices_the_monthly_egress_of_the_mean_rate_without_faults() {
     let peak_bytes_per_second = plan["operator_without_faults"]["egress_bytes_per_second"].as_f64().unwrap();
     let expected_bytes = peak_bytes_per_second / 4.0 * 365.0 / 12.0 * 86_400.0;
     let egress = &plan["monthly_egress"]["direct"];
+    let get_relay_rate =
+        |receiver: &str| plan["relays"][format!("{receiver}_egress_bytes_per_second")].as_f64().unwrap();
+    let relay_ratio = (get_relay_rate("reader") + get_relay_rate("operator")) / peak_bytes_per_second;
     for (actual, expected) in [
         (&egress["senders"][0]["bytes"], expected_bytes),
         (&egress["senders"][0]["cost"], expected_bytes * 0.08e-9),
         (&egress["total"]["cost"], 7.0 * expected_bytes * 0.08e-9),
+        (&plan["monthly_egress"]["relayed"]["senders"][1]["bytes"], relay_ratio * expected_bytes),
     ] {
         assert!((actual.as_f64().unwrap() / expected - 1.0).abs() < 1e-9, "expected {expected} in {egress}");
     }
