@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tpir_fixtures::{fetch_http, wait_until};
 
-use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_path};
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_path, sum_metric};
 
 const STATUS_COMMAND: &str = "status --config client.toml --editor-config editor.toml";
 
@@ -102,7 +102,7 @@ fn logs_are_json_and_omit_keys_and_client_addresses() {
 
 #[test]
 #[ignore = "needs prometheus on PATH; scripts/test runs it"]
-fn prometheus_scrapes_every_metric_in_the_alert_rules_and_the_manual() {
+fn prometheus_has_every_metric_of_the_alert_rules_and_the_manual_and_answers_every_dashboard_query() {
     // Labelled metrics appear with their first event, or their first certificate.
     let fixture = Fixture::with_synthetic_cluster("--browser-tls");
     let operators = fixture.load_client_config().operators;
@@ -149,4 +149,24 @@ fn prometheus_scrapes_every_metric_in_the_alert_rules_and_the_manual() {
         }
     }
     wait_for_text("/api/v1/alerts", "TpirNodeDown");
+
+    // A rate or a quantile needs events between two scrapes.
+    fixture.run_command(&format!("get new --config relayed.toml --min-version {}", fixture.put_value("new", b"2")));
+    let dashboard = fs::read_to_string(get_repository_path("deploy/grafana/dashboard.json")).unwrap();
+    let dashboard: Value = serde_json::from_str(&dashboard.replace("$__rate_interval", "10m")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter().filter(|panel| panel["type"] != "row");
+    for target in panels.flat_map(|panel| panel["targets"].as_array().unwrap()) {
+        let query = target["expr"].as_str().unwrap();
+        let encoded_query = String::from_iter(query.bytes().map(|byte| format!("%{byte:02x}")));
+        wait_until(&format!("{query} has a finite value"), || {
+            let reply = fetch_http(address, &format!("/api/v1/query?query={encoded_query}"));
+            let reply: Value = reply.map_or(Value::Null, |reply| serde_json::from_str(reply.body()).unwrap());
+            let parse_value = |sample: &Value| sample["value"][1].as_str()?.parse::<f64>().ok();
+            reply["data"]["result"].as_array().into_iter().flatten().filter_map(parse_value).any(f64::is_finite)
+        });
+    }
+    let scan_server = fixture.find_process("scan-1-r0-s0");
+    for name in ["tpir_cpu_seconds_total", "tpir_cpu_cores", "tpir_scan_query_cost_seconds"] {
+        assert!(sum_metric(&scan_server, name, "") > 0.0, "{name}");
+    }
 }

@@ -1,8 +1,8 @@
 //! The metrics registry and the `/metrics`, `/healthz` and `/readyz` endpoints.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::State;
@@ -14,6 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
 use tokio_util::sync::CancellationToken;
 use tpir_transport::Egress;
 
@@ -30,6 +31,8 @@ pub(crate) struct Monitoring {
     pub load_controller: Arc<Mutex<LoadController>>,
     pub egress: Arc<Egress>,
     admitted_fraction: Gauge<f64, AtomicU64>,
+    queue_delay: Gauge<f64, AtomicU64>,
+    cpu_time: Counter<f64, AtomicU64>,
     ready: Gauge,
     drain_token: CancellationToken,
 }
@@ -76,6 +79,11 @@ impl Monitoring {
         registry.register("tls_handshake_failures", "TLS handshakes that failed or timed out", handshake_failures);
         let admitted_fraction = Gauge::default();
         registry.register("admitted_ratio", "Share of new lookups and connections admitted", admitted_fraction.clone());
+        let (queue_delay, cpu_time, core_count) = (Gauge::default(), Counter::default(), <Gauge>::default());
+        registry.register("queue_delay_seconds", "The recent sum of the delays in all queues", queue_delay.clone());
+        registry.register("cpu_seconds", "CPU time of the process", cpu_time.clone());
+        core_count.set(std::thread::available_parallelism().map_or(1, usize::from) as i64);
+        registry.register("cpu_cores", "Cores that the process may use", core_count);
         let load_controller =
             Arc::new(Mutex::new(LoadController::new(LoadController::DEFAULT_MAX_DELAY, Instant::now())));
         Self {
@@ -85,6 +93,8 @@ impl Monitoring {
             load_controller,
             egress: Arc::default(),
             admitted_fraction,
+            queue_delay,
+            cpu_time,
             ready,
             drain_token,
         }
@@ -110,6 +120,10 @@ async fn get_readiness(State(monitoring): State<Arc<Monitoring>>) -> impl IntoRe
 async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Result<impl IntoResponse, StatusCode> {
     monitoring.ready.set(monitoring.is_ready().into());
     monitoring.admitted_fraction.set(monitoring.load_controller.lock().get_admitted_fraction(Instant::now()));
+    monitoring.queue_delay.set(monitoring.load_controller.lock().get_delay(Instant::now()).as_secs_f64());
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    // The counter stores the bits of its value, and those of non-negative floats have the same order.
+    monitoring.cpu_time.inner().fetch_max(cpu_time.as_secs_f64().to_bits(), Ordering::Relaxed);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &monitoring.registry.read())
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;

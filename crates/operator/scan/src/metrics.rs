@@ -1,5 +1,7 @@
 //! Prometheus metrics. None of them depends on a share's contents.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -16,6 +18,7 @@ pub(crate) struct Metrics {
     relayed_queries: Family<[(&'static str, &'static str); 1], Counter>,
     pub relay_links: Gauge,
     pub query_duration: Histogram,
+    pub query_cost: Gauge<f64, AtomicU64>,
     pub forwarded_queries: Counter,
     pub check_failures: Counter,
     pub device_errors: Counter,
@@ -47,6 +50,11 @@ impl Metrics {
                 "scan_query_duration_seconds",
                 "Time from receiving a client query to answering it",
                 Histogram::new(DURATION_BUCKETS_SECONDS),
+            ),
+            query_cost: node.register_metric(
+                "scan_query_cost_seconds",
+                "The estimated time of all scan threads for one query of the records, in a full batch",
+                Gauge::default(),
             ),
             forwarded_queries: register_counter("scan_forwarded_queries", "Queries sent to another shard or replica"),
             check_failures: register_counter("scan_check_failures", "Failed known-answer checks"),

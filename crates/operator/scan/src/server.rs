@@ -191,6 +191,7 @@ fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
         metrics.matrix_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_matrix_bytes() as i64).sum());
         metrics.delta_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_delta_bytes() as i64).sum());
     });
+    metrics.query_cost.set(local.measure_scan().0.as_secs_f64());
     if loaded.is_none() {
         metrics.matrix_bytes.set(0);
         metrics.delta_bytes.set(0);
