@@ -5,6 +5,7 @@ mod apply;
 mod bad_input;
 mod bench;
 mod certificate_expiry;
+mod containers;
 mod corrections;
 mod declarations;
 mod deployment;

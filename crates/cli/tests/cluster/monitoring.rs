@@ -150,8 +150,6 @@ fn prometheus_has_every_metric_of_the_alert_rules_and_the_manual_and_answers_eve
     }
     wait_for_text("/api/v1/alerts", "TpirNodeDown");
 
-    // A rate or a quantile needs events between two scrapes.
-    fixture.run_command(&format!("get new --config relayed.toml --min-version {}", fixture.put_value("new", b"2")));
     let dashboard = fs::read_to_string(get_repository_path("deploy/grafana/dashboard.json")).unwrap();
     let dashboard: Value = serde_json::from_str(&dashboard.replace("$__rate_interval", "10m")).unwrap();
     let panels = dashboard["panels"].as_array().unwrap().iter().filter(|panel| panel["type"] != "row");
@@ -162,11 +160,17 @@ fn prometheus_has_every_metric_of_the_alert_rules_and_the_manual_and_answers_eve
             let reply = fetch_http(address, &format!("/api/v1/query?query={encoded_query}"));
             let reply: Value = reply.map_or(Value::Null, |reply| serde_json::from_str(reply.body()).unwrap());
             let parse_value = |sample: &Value| sample["value"][1].as_str()?.parse::<f64>().ok();
-            reply["data"]["result"].as_array().into_iter().flatten().filter_map(parse_value).any(f64::is_finite)
+            let samples = reply["data"]["result"].as_array().into_iter().flatten();
+            samples.filter_map(parse_value).any(f64::is_finite) || {
+                // A rate or a quantile needs events between two scrapes.
+                let version = fixture.put_value("new", &rand::random::<[u8; 8]>());
+                fixture.run_command(&format!("get new --config relayed.toml --min-version {version}"));
+                false
+            }
         });
     }
     let scan_server = fixture.find_process("scan-1-r0-s0");
     for name in ["tpir_cpu_seconds_total", "tpir_cpu_cores", "tpir_scan_query_cost_seconds"] {
-        assert!(sum_metric(&scan_server, name, "") > 0.0, "{name}");
+        wait_until(&format!("{name} is positive"), || sum_metric(&scan_server, name, "") > 0.0);
     }
 }

@@ -1,0 +1,65 @@
+{{- if not .Values.nodes }}{{ fail "`nodes` is empty; see values-operator.yaml and values-owner.yaml" }}{{ end }}
+{{- range $name, $overrides := .Values.nodes }}
+{{- $node := merge (dict "name" $name "root" $) (mergeOverwrite (deepCopy $.Values.defaults) $overrides) }}
+{{- if not (has $node.role (list "publisher" "mirror" "scan" "relay")) }}
+{{- fail (printf "nodes.%s.role must be publisher, mirror, scan or relay" $name) }}
+{{- end }}
+{{- range $key, $_ := omit $overrides "role" "port" }}
+{{- if not (hasKey $.Values.defaults $key) }}{{ fail (printf "nodes.%s has the unknown key %s" $name $key) }}{{ end }}
+{{- end }}
+{{- $_ := required (printf "nodes.%s.port is required" $name) $node.port }}
+{{- $isRelay := eq $node.role "relay" }}
+{{- $_ := set $node "isDurable" (has $node.role (list "publisher" "mirror")) }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $.Release.Name }}-{{ $name }}
+  labels: {{- include "tpir.nodeLabels" $node | nindent 4 }}
+  annotations: {{- toYaml $node.service.annotations | nindent 4 }}
+spec:
+  type: {{ $node.service.type }}
+  {{- if ne $node.service.type "ClusterIP" }}
+  # Limits and load shedding need each client's own address.
+  externalTrafficPolicy: Local
+  {{- end }}
+  # Every node but a relay must be reachable in order to become ready, and tells its clients itself when it drains.
+  publishNotReadyAddresses: {{ not $isRelay }}
+  selector: {{- include "tpir.nodeLabels" $node | nindent 4 }}
+  ports:
+    - { name: tls, port: {{ $node.port }}, targetPort: tls }
+---
+apiVersion: apps/v1
+kind: {{ ternary "Deployment" "StatefulSet" $isRelay }}
+metadata:
+  name: {{ $.Release.Name }}-{{ $name }}
+  labels: {{- include "tpir.nodeLabels" $node | nindent 4 }}
+spec:
+  {{- if $isRelay }}
+  replicas: {{ $node.replicas }}
+  strategy:
+    rollingUpdate: { maxUnavailable: 0 }
+  {{- else }}
+  replicas: 1
+  serviceName: {{ $.Release.Name }}-{{ $name }}
+  # Otherwise an upgrade would restart all nodes at once.
+  updateStrategy: { type: OnDelete }
+  {{- end }}
+  selector:
+    matchLabels: {{- include "tpir.nodeLabels" $node | nindent 6 }}
+  template: {{- include "tpir.pod" $node | nindent 4 }}
+  {{- if $node.isDurable }}
+  volumeClaimTemplates:
+    {{- range $volumeName := list "data" "state" }}
+    {{- $volume := get $node $volumeName }}
+    - metadata: { name: {{ $volumeName }} }
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $volume.storageClassName }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: { storage: {{ quote $volume.size }} }
+    {{- end }}
+  {{- end }}
+{{- end }}
