@@ -1,4 +1,4 @@
-//! Measures this machine's scan rate, and derives the hardware that an operator and the relays need. See `docs/deployment.md`.
+//! Measures this machine's scan rate, and derives the hardware that an operator and the relays need. See `docs/capacity.md`.
 
 mod calibration;
 mod costs;

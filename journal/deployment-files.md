@@ -1,0 +1,37 @@
+# One file for each organisation
+
+A real deployment took 72 commands and 14 edits of generated files. With `apply`, one owner, seven operators and two relays behind nginx in ten network
+namespaces took 22 commands, `tpir status` included, and no edit. That count excludes the namespaces and certificates, uses `--start`, and has the files
+name each other's paths instead of copying descriptors. Separate hosts add a copy, a `node init` and a `systemctl` for each node.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| A node's unknown keys pass into its `config.toml`, which is then parsed | A key of its own for each setting | The file would lag behind every new setting. |
+| `${NAME}` in strings, typed as TOML if it is the whole string | Replacing in the file's text | A value with a quote could add settings. |
+| | Variables such as `TPIR__SCAN__THREAD_COUNT` | Nodes are array elements, and started nodes would inherit the organisation's variables. |
+| Only a node's and an organisation's file are expanded | Every TOML file | A `client.toml` from someone else could put a reader's environment into a URL. |
+| Every scan server is taken to be behind the browser URLs unless it says otherwise | A URL on each server | The known mistake is a replica added to a DNS name, which no file records. |
+| A checksum in `config.toml`, and a refusal after an edit | Overwriting, or merging | The first loses a setting, and the second must guess which side is newer. |
+| Changed descriptors need `--root-key` | Signing whenever the key is present | An outdated file would silently reinstate a removed operator. |
+| `--start` creates data directories, and `apply` does not | Creating them with the node directory | The disk may not be mounted, and a second copy of the directory could replace live data. |
+
+## An operator without a URL
+
+Its pool gets a placeholder to which no request is permitted, so it takes the path of a removed operator. An empty pool would have needed a case in every
+caller that builds a round. With fewer than five URLs a browser does not go direct at all, since it could only reveal its address.
+
+## Distant operators
+
+An absolute limit on the round trip would also accuse all seven when the probe's own link is slow, so `slow` compares with the third-nearest operator.
+This host's kernel has no `netem`, so only a unit test covers it.
+
+## The plan's bytes
+
+At 100,000 x 1 KB through a relay, the plan predicted 12,840 B up and 6,276 B down for a warm lookup, against 12,771 and 6,414 measured. For a new reader it first
+predicted 44 KB more where 24 KB were measured without TLS: it counted a byte for each row of the directory, which compresses to about half. The view's 13 KB is the remainder
+of that one measurement. The relays' CPU time comes from one benchmark, and its split between a connection and a request is an assumption.
+
+## The chart
+
+One StatefulSet for each node directory keeps the chart free of tpir's settings, and gives each scan server its own address. A scalable set would need an address for each pod, which
+depends on the provider. `kubernetes-validate --strict` and `dockerfile-utils lint` passed once, by hand. No Docker engine, hadolint or kubeconform was available.
