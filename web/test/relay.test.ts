@@ -98,9 +98,16 @@ describe("the page with a relay", () => {
       const reply = await fetch(`${config.relay_urls?.[0]}${request.url}`, { method: request.method ?? "", body });
       response.writeHead(reply.status, Object.fromEntries(reply.headers)).end(Buffer.from(await reply.arrayBuffer()));
     });
-    for (const name of ["relayOnly", "withFallback"] as const) {
+    // Every operator of the first page lacks a browser URL, and two of the second page's do.
+    for (const [name, closedCount] of [
+      ["relayOnly", 7],
+      ["withFallback", 2],
+    ] as const) {
       const configFile = join(cluster.temporaryDirectory, `${name}.toml`);
-      const changes = { relay_urls: [proxy.url], direct_fallback: name === "withFallback" };
+      const operators = config.operators.map((operator, index) =>
+        index < closedCount ? { ...operator, browser_urls: [] } : operator,
+      );
+      const changes = { relay_urls: [proxy.url], direct_fallback: name === "withFallback", operators };
       await writeFile(configFile, stringify({ ...config, ...changes }));
       pages[name] = await servePage(configFile);
     }
