@@ -39,3 +39,22 @@ Of the 2,173 plain MedQuAD answers, `import` warned of Markdown in 612 while any
 ## Wrong guesses
 
 - I declared the classes of Markdown's own output in a `style` element. Chromium reported a violation of the page's policy for each Markdown record, while parsing it.
+- I first put the town in each hospital's title. `memorial hospital` then listed "Memory" first and one of the twelve hospitals of that name, because no title equalled the
+  term any more. Hits with equal titles now carry their keywords instead.
+
+## Kinds, languages and word order
+
+- **Key prefixes state the kind and the language.** Postings already have keys, so no index revision is needed. Filtering the 50 hits in the page would have been less code, but
+  `is_approximate` describes the first hit, and would have been wrong for the filtered list. The filter therefore runs before the rating.
+- **A reordered phrase needs all its words, two content words, and only listed fillers between them.** Ignoring stop words would pin the overdose guide to "how many pills"
+  (`too many pills`), and one content word would find `the pill` in "a pill in the morning". I found both by reading the starter rules.
+
+The labelled searches with a fitting guide in the first five, on the table above, with towns as keywords:
+
+| Client and rules | Held out, of 220 | Development, of 80 | Tuning, of 169 |
+|---|--:|--:|--:|
+| Before | 213 | 79 | 163 |
+| Reordering alone | 213 | 79 | 163 |
+| With more English and the Spanish starter rules | 214 | 79 | 163 |
+
+Those searches have few everyday sentences, so they show only that nothing was lost. No independent set of everyday phrases has been measured.

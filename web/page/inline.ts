@@ -25,6 +25,7 @@ document.addEventListener("readystatechange", prepareDocument, { once: true });
 
 function prepareDocument(): void {
   translateDocument();
+  getElement("kind-field").hidden = !settings.clinicPrefixes?.length;
   if (settings.nearbyPrefix) getElement("nearby").hidden = false;
   else getElement("nearby").remove();
 }

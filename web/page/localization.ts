@@ -12,14 +12,14 @@ type Message = string | (Partial<Record<Intl.LDMLPluralRule, string>> & { other:
 type Translation = Partial<Record<MessageName, Message>> &
   Partial<RendererMessages> & { title?: string; emergencyNotice?: string; homeKey?: string };
 
-const DEFAULT_LANGUAGE = "en";
+export const DEFAULT_LANGUAGE = "en";
 
 const translations = readMetaJson<Record<string, Translation>>("translations");
 const language = selectLanguage(navigator.languages, [DEFAULT_LANGUAGE, ...Object.keys(translations).sort()]);
 export const translation: Translation = translations[language] ?? {};
 
 /** Prefers an exact match of the first possible preference, and then another region with the same script. */
-function selectLanguage(preferredTags: readonly string[], availableTags: string[]): string {
+export function selectLanguage(preferredTags: readonly string[], availableTags: string[]): string {
   for (const preferredTag of preferredTags) {
     const preferred = expandTag(preferredTag);
     const candidates = availableTags.filter((tag) => {

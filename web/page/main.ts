@@ -11,6 +11,7 @@ import { formatMessage } from "./localization.js";
 import { createPostcodeKey, describeNearbyKey, locateCellKey } from "./nearby-keys.js";
 import { measureClockOffsetMs } from "./origin-clock.js";
 import { describeResults, showHits } from "./results-view.js";
+import { createSearchFilter } from "./search-filter.js";
 import { settings } from "./settings.js";
 import { takeSharedKey } from "./shared-link.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
@@ -63,9 +64,10 @@ async function runAction<T>(
 
 function searchTitles(term: string): Promise<void> {
   clearResults();
+  const kind = getElement<HTMLSelectElement>("kind").value;
   return runAction(
-    { kind: "searching", text: term },
-    (client, options) => client.search(term, { ...options, preparesGet: true }),
+    { kind: "searching", text: `${kind} ${term}` },
+    (client, options) => client.search(term, { ...options, preparesGet: true, filter: createSearchFilter(kind) }),
     (results) => {
       resultsDescription = describeResults(results);
       showMessage("status", resultsDescription);
@@ -162,6 +164,12 @@ openSharedLink();
 addEventListener("hashchange", openSharedLink);
 connectForm("search-form", "term", searchTitles);
 connectForm("key-form", "key", openGuide);
+// The results of another kind must not stay below the new choice. Like a keystroke, the choice causes no request.
+getElement("kind").addEventListener("change", () => {
+  currentAction = undefined;
+  clearResults();
+  showMessage("status", "");
+});
 if (settings.nearbyPrefix) {
   connectForm("postcode-form", "postcode", (postcode) => openGuide(createPostcodeKey(postcode)));
   Object.assign(getElement("locate"), { disabled: false, onclick: openNearestClinics });

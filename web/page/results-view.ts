@@ -28,6 +28,7 @@ export function showHits(hits: SearchHit[], openGuide: (key: string) => void): v
     const button = createElement("button", { type: "button", onclick: () => openHit(hit.key) }, [
       createElement("span", { className: "title" }, [hit.title]),
     ]);
+    if (hit.distinction) button.append(createElement("span", { className: "distinction" }, [hit.distinction]));
     const equalHits = hits.filter((other) => normalizeTitle(other.title) === normalizeTitle(hit.title));
     if (equalHits.length > 1) {
       const parameters = { position: equalHits.indexOf(hit) + 1, count: equalHits.length };

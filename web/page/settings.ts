@@ -2,4 +2,12 @@
 
 import { readMetaJson } from "./dom.js";
 
-export const settings = readMetaJson<{ homeKey?: string | null; nearbyPrefix?: string | null }>("settings");
+interface Settings {
+  homeKey?: string | null;
+  nearbyPrefix?: string | null;
+  clinicPrefixes?: string[];
+  /** Pairs of a language tag and a key prefix. */
+  languagePrefixes?: [string, string][];
+}
+
+export const settings = readMetaJson<Settings>("settings");

@@ -112,10 +112,15 @@ export class Client {
   }
 
   /** Privately searches the table. The number and timing of its lookups do not depend on `term`. */
-  async search(term: string, { preparesGet, ...options }: SearchOptions = {}): Promise<SearchResults> {
+  async search(term: string, { preparesGet, filter, ...options }: SearchOptions = {}): Promise<SearchResults> {
     validateString("term", term);
+    for (const { prefixes = [], excludedPrefixes = [] } of [filter?.only ?? {}, filter?.prefer ?? {}]) {
+      if (![prefixes, excludedPrefixes].every(Array.isArray))
+        throw new TypeError("the prefixes of filter must be arrays");
+      for (const prefix of [...prefixes, ...excludedPrefixes]) validateString("each prefix of filter", prefix);
+    }
     return this.#fetchResult<SearchResults>(options, ({ workers, clientId }, settings) =>
-      workers.network.callMethod("searchTitles", clientId, term, { ...settings, preparesGet }),
+      workers.network.callMethod("searchTitles", clientId, term, { ...settings, preparesGet, filter }),
     );
   }
 

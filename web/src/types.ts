@@ -85,7 +85,22 @@ export interface OperationOptions {
   decodingAllowanceMs?: number;
 }
 
+/** The keys that start with one of `prefixes`, or all keys without any, except those of `excludedPrefixes`. */
+export interface KeySelection {
+  prefixes?: string[];
+  excludedPrefixes?: string[];
+}
+
+/** Changes no request. A pinned record is first whatever the filter. */
+export interface SearchFilter {
+  /** Other records are not listed. */
+  only?: KeySelection;
+  /** Other records follow those of these that match the term about as well. */
+  prefer?: KeySelection;
+}
+
 export interface SearchOptions extends OperationOptions {
+  filter?: SearchFilter;
   /** Starts `prepare("get")` when the search's last reply has arrived, at a time that does not depend on the term. */
   preparesGet?: boolean;
 }
@@ -115,6 +130,8 @@ export type LookupResult =
 export interface SearchHit {
   key: string;
   title: string;
+  /** If another hit has the same title, some of this record's keywords, such as its town. */
+  distinction?: string;
 }
 
 export interface SearchResults {

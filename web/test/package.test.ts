@@ -117,7 +117,8 @@ describe("the installed package", () => {
     const assets = await Promise.all(
       (await readdir(assetDirectory)).map((name) => readFile(join(assetDirectory, name))),
     );
-    assert.ok(gzipSync(Buffer.concat(assets), { level: 9 }).length <= 340_000);
+    const byteCount = gzipSync(Buffer.concat(assets), { level: 9 }).length;
+    assert.ok(byteCount <= 340_000, `${byteCount} bytes`);
     const server = await vite.preview(viteOptions);
     context.after(() => server.close());
     assert.equal(await readPageOutput(context, server.resolvedUrls?.local[0]), KIDNEY_GUIDE.value);

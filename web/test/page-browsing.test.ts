@@ -10,6 +10,7 @@ import type { Reader } from "./support/reader.js";
 import { waitUntil } from "./support/server.js";
 
 const QUORUM_SIZE = 5;
+const LOOKUPS_PER_SEARCH = 4;
 /** A further lookup would start within this time. */
 const IDLE_DURATION_MS = 400;
 const NOTICE = "In an emergency, call your local emergency number.";
@@ -17,7 +18,7 @@ const NOTICE = "In an emergency, call your local emergency number.";
 let deployment: ProxiedDeployment;
 let page: { url: string; stop: () => void };
 
-/** Asserts the number of lookups of records since the last call. Each starts with five queries. */
+/** Asserts the number of lookups since the last call. Each starts with five queries. */
 async function assertLookupCount(expectedCount: number): Promise<void> {
   const countQueries = (): number =>
     deployment.proxies.flatMap((proxy) => proxy.listQueries()).filter(({ kind }) => kind === "quorum").length;
@@ -143,7 +144,7 @@ describe("browsing the demonstration", () => {
         await pressControl(reader, "a", "01632 960002");
         assert.equal(await reader.getText("dialog[open] #link-url"), "tel:01632960002");
         await reader.page.keyboard.press("Escape");
-        await followLink(reader, "Memorial", "Memorial Hospital, Westbridge");
+        await followLink(reader, "Memorial", "Memorial Hospital");
         await reader.traverseHistory(-2);
         await assertLookupCount(1);
         for (const postcode of ["ZZ9 9ZZ", "-"]) {
@@ -180,6 +181,35 @@ describe("browsing the demonstration", () => {
         assert.equal(await reader.isVisible("#guide"), false);
       });
 
+      test("limits a search to a kind with the same queries, and tells equal titles apart", async () => {
+        const reader = await waitForHome();
+        const queryLists: string[] = [];
+        for (const expectedKeys of [
+          ["diabetes", "es/que-es-la-diabetes", "clinics/4", "es/diabetes"],
+          ["diabetes", "es/que-es-la-diabetes", "es/diabetes"],
+          ["clinics/4"],
+        ]) {
+          await reader.searchTitles("diabetes");
+          assert.deepEqual(await reader.listTexts("#hits .key"), expectedKeys);
+          const queries = deployment.proxies.flatMap((proxy) => proxy.listQueries());
+          queryLists.push(
+            queries
+              .flatMap(({ kind, matrix, shareBytes }) => (kind === "quorum" ? [`${matrix} ${shareBytes}`] : []))
+              .join(),
+          );
+          await assertLookupCount(LOOKUPS_PER_SEARCH);
+          await reader.page.focus("#kind");
+          await reader.page.keyboard.press("ArrowDown");
+          assert.equal((await reader.listTexts("#hits .key")).length, queryLists.length < 3 ? 0 : 1);
+        }
+        assert.equal(new Set(queryLists).size, 1);
+        await reader.searchTitles("memorial hospital");
+        assert.deepEqual((await reader.listTexts("#hits .distinction")).sort(), ["Eastford", "Westbridge"]);
+        await reader.checkAppearance("clinic-results");
+        await reader.searchTitles("my face is drooping");
+        assert.deepEqual(await reader.listTexts("#hits .key"), ["emergency"]);
+      });
+
       test("gives a Spanish reader the Spanish text, notice and home record", async () => {
         const reader = await waitForHome();
         await reader.page.evaluateOnNewDocument('Object.defineProperty(navigator, "languages", { value: ["es-MX"] })');
@@ -187,6 +217,10 @@ describe("browsing the demonstration", () => {
         await waitForHome();
         assert.match(await reader.getText("#emergency-notice"), /^En una emergencia/);
         await reader.checkAppearance("spanish-home");
+        await reader.searchTitles("diabetes");
+        assert.equal(await reader.getText("#hits .key"), "es/que-es-la-diabetes");
+        await reader.searchTitles("me quiero morir");
+        assert.equal(await reader.getText("#hits .key"), "suicide");
         await followLink(reader, "Síntomas", "Síntomas de la diabetes");
         assert.equal(await reader.getText("#share"), "Compartir esta guía");
       });

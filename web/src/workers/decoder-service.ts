@@ -3,12 +3,12 @@
 import { decodeRecord, prepareDecoder, TitleSearch } from "../../wasm/tpir_wasm.js";
 import { type ResultId, sendResult } from "../result-channel.js";
 import { createRefusalError } from "../rpc.js";
-import type { LookupResult, SearchResults } from "../types.js";
+import type { LookupResult, SearchFilter, SearchResults } from "../types.js";
 
 /** The methods that the network worker calls. */
 export interface DecoderHandlers extends Pick<DecoderService, "prepareDecoder" | "prepareSearch" | "chooseKeys"> {
   sendRecord(id: ResultId, row: Uint8Array): Promise<void>;
-  sendRanking(id: ResultId, term: string, rows: Uint8Array[]): Promise<void>;
+  sendRanking(id: ResultId, term: string, rows: Uint8Array[], filter?: SearchFilter): Promise<void>;
 }
 
 /** The handlers send records and rankings to `resultPort`. */
@@ -18,7 +18,8 @@ export function createDecoderHandlers(service: DecoderService, resultPort: Messa
     prepareSearch: (searchId, publicPage) => service.prepareSearch(searchId, publicPage),
     chooseKeys: (searchId, term) => service.chooseKeys(searchId, term),
     sendRecord: async (id, row) => sendResult(resultPort, id, await service.decodeRecord(row)),
-    sendRanking: async (id, term, rows) => sendResult(resultPort, id, await service.rankTitles(id.jobId, term, rows)),
+    sendRanking: async (id, term, rows, filter) =>
+      sendResult(resultPort, id, await service.rankTitles(id.jobId, term, rows, filter)),
   };
 }
 
@@ -45,8 +46,14 @@ export class DecoderService {
     return this.#takeSearch(searchId).chooseKeys(term);
   }
 
-  rankTitles(searchId: number, term: string, rows: Uint8Array[]): SearchResults {
-    const ranking = this.#takeSearch(searchId).rankTitles(term, rows);
+  rankTitles(searchId: number, term: string, rows: Uint8Array[], filter?: SearchFilter): SearchResults {
+    const search = this.#takeSearch(searchId);
+    for (const name of ["only", "prefer"] as const) {
+      const { prefixes = [], excludedPrefixes = [] } = filter?.[name] ?? {};
+      for (const prefix of prefixes) search.addFilterPrefix(prefix, name === "prefer", false);
+      for (const prefix of excludedPrefixes) search.addFilterPrefix(prefix, name === "prefer", true);
+    }
+    const ranking = search.rankTitles(term, rows);
     if (ranking.kind === "refused") throw createRefusalError(ranking.refusal);
     return ranking.results;
   }

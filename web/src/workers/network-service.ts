@@ -2,7 +2,7 @@
 
 import { getDecodingTimeoutRefusal, measureRoundDelayMs } from "../../wasm/tpir_wasm.js";
 import { createRefusalError, RpcChannel } from "../rpc.js";
-import type { ClientConfig, FloorStore, Operation, Progress, RootRecord } from "../types.js";
+import type { ClientConfig, FloorStore, Operation, Progress, RootRecord, SearchFilter } from "../types.js";
 import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderHandlers } from "./decoder-service.js";
 import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
@@ -53,6 +53,7 @@ export interface OperationSettings {
   acceptsLateResult?: boolean | undefined;
   decodingAllowanceMs?: number | undefined;
   preparesGet?: boolean | undefined;
+  filter?: SearchFilter | undefined;
 }
 
 export class NetworkService {
@@ -165,7 +166,7 @@ export class NetworkService {
           if (settings.preparesGet) this.prepareClient(clientId, "get").catch(() => {});
           return runJob(step.publicPage, (jobId) => {
             const id = { operationId: settings.operationId, jobId };
-            return this.#decoder.callMethod("sendRanking", id, term, step.rows).then(() => jobId);
+            return this.#decoder.callMethod("sendRanking", id, term, step.rows, settings.filter).then(() => jobId);
           });
         }
         const { isLate, output } = await runJob(step.publicPage, (id) =>

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use serde_json::json;
-use tpir_client::{FetchedSearch, Refusal, SearchError, SearchResults};
+use tpir_client::{FetchedSearch, KeySelection, Refusal, SearchError, SearchFilter, SearchResults};
 
 use crate::exit_code;
 use crate::reader::{ReaderArguments, describe_refusal, run_reader};
@@ -15,6 +15,15 @@ pub struct Arguments {
     /// A topic, a question, or words of a title or their beginnings.
     #[arg(required = true)]
     words: Vec<String>,
+    /// List only pinned records and those whose keys start with this text. Repeat it for several prefixes.
+    #[arg(long = "prefix", value_name = "TEXT")]
+    prefixes: Vec<String>,
+    /// Leave out the keys that start with this text, unless they are pinned. Repeatable.
+    #[arg(long = "exclude-prefix", value_name = "TEXT")]
+    excluded_prefixes: Vec<String>,
+    /// Among similar matches, list the keys that start with this text first. Repeatable.
+    #[arg(long = "prefer-prefix", value_name = "TEXT")]
+    preferred_prefixes: Vec<String>,
     #[command(flatten)]
     reader: ReaderArguments,
     /// Print {status, hits: [{key, title}], is_exhaustive, is_approximate, is_weak} instead of KEY<TAB>TITLE lines.
@@ -23,8 +32,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let filter = SearchFilter {
+        only: KeySelection { prefixes: arguments.prefixes, excluded_prefixes: arguments.excluded_prefixes },
+        prefer: KeySelection { prefixes: arguments.preferred_prefixes, excluded_prefixes: Vec::new() },
+    };
     let report_output = |fetched: Result<FetchedSearch, Refusal>| {
-        let (code, print_result) = match fetched.map_err(SearchError::from).and_then(FetchedSearch::rank_titles) {
+        let rank_titles = |fetched: FetchedSearch| fetched.rank_filtered_titles(filter.clone());
+        let (code, print_result) = match fetched.map_err(SearchError::from).and_then(rank_titles) {
             Ok(results) => {
                 let code = if results.hits.is_empty() { exit_code::NOT_FOUND.into() } else { ExitCode::SUCCESS };
                 (code, if arguments.json { print_json(&results) } else { print_lines(&results) })
@@ -86,7 +100,13 @@ fn describe_results(results: &SearchResults) -> Option<&'static str> {
 }
 
 fn print_json(results: &SearchResults) -> io::Result<()> {
-    let hits = results.hits.iter().map(|hit| json!({"key": String::from_utf8_lossy(&hit.key), "title": hit.title}));
+    let hits = results.hits.iter().map(|hit| {
+        let mut report = json!({"key": String::from_utf8_lossy(&hit.key), "title": hit.title});
+        if !hit.distinction.is_empty() {
+            report["distinction"] = hit.distinction.as_str().into();
+        }
+        report
+    });
     let report = json!({
         "status": if results.hits.is_empty() { "not_found" } else { "found" },
         "hits": hits.collect::<Vec<_>>(),

@@ -127,7 +127,11 @@ mod tests {
     #[test]
     fn search_results_cross_the_interface_with_one_size_and_hit_count() {
         let sizes = [0, 1, MAX_HIT_COUNT].map(|hit_count| {
-            let create_hit = |index| tpir_client::SearchHit { key: vec![b'k'; index], title: "é".repeat(index) };
+            let create_hit = |index| tpir_client::SearchHit {
+                key: vec![b'k'; index],
+                title: "é".repeat(index),
+                distinction: String::new(),
+            };
             let hits = (0..hit_count).map(create_hit).collect();
             let results =
                 tpir_client::SearchResults { hits, is_exhaustive: true, is_approximate: false, is_weak: false };

@@ -18,7 +18,7 @@ pub use native::{
 pub use outcome::{OUTDATED_CONFIG_MESSAGE, Outcome, Refusal, RefusalReason};
 pub use sans_io::{EndpointPolicy, FetchedRow, SearchError, Trust};
 pub use tpir_protocol::deployment::ClientConfig;
-pub use tpir_search::{MAX_HIT_COUNT, SearchHit, SearchResults};
+pub use tpir_search::{KeySelection, MAX_HIT_COUNT, SearchFilter, SearchHit, SearchResults};
 pub use tpir_table::{
     Declaration, LanguageTag, MAX_KEY_BYTES, MAX_LANGUAGE_BYTES, MAX_TITLE_BYTES, MatrixId, Record, ValueFormat,
 };

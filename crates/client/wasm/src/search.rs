@@ -16,7 +16,7 @@ use crate::{Refusal, convert_to_js};
 const RANKING_TYPE: &str = r#"
 type SearchFlag = "isExhaustive" | "isApproximate" | "isWeak";
 export type Ranking =
-  | { kind: "done"; results: { hits: { key: string; title: string }[] } & Record<SearchFlag, boolean> }
+  | { kind: "done"; results: { hits: { key: string; title: string; distinction?: string }[] } & Record<SearchFlag, boolean> }
   | { kind: "refused"; refusal: Refusal };
 "#;
 
@@ -31,6 +31,8 @@ enum Ranking {
 struct SearchHit {
     key: String,
     title: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    distinction: String,
 }
 
 #[derive(Serialize)]
@@ -69,6 +71,13 @@ impl TitleSearch {
         self.0.choose_keys(term).to_bytes()
     }
 
+    /// Adds `prefix` to the filter of the ranking. Deserializing a whole filter would enlarge the module.
+    #[wasm_bindgen(js_name = addFilterPrefix)]
+    pub fn add_filter_prefix(&mut self, prefix: String, is_preference: bool, is_excluded: bool) {
+        let selection = if is_preference { &mut self.0.filter.prefer } else { &mut self.0.filter.only };
+        if is_excluded { &mut selection.excluded_prefixes } else { &mut selection.prefixes }.push(prefix);
+    }
+
     /// Consumes the search.
     #[wasm_bindgen(js_name = rankTitles, unchecked_return_type = "Ranking")]
     pub fn rank_titles(
@@ -89,8 +98,11 @@ impl TitleSearch {
 impl From<tpir_search::SearchResults> for SearchResults {
     fn from(results: tpir_search::SearchResults) -> Self {
         let tpir_search::SearchResults { hits, is_exhaustive, is_approximate, is_weak } = results;
-        let hits =
-            hits.into_iter().map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
+        let hits = hits.into_iter().map(|hit| SearchHit {
+            key: String::from_utf8_lossy(&hit.key).into(),
+            title: hit.title,
+            distinction: hit.distinction,
+        });
         Self { hits: hits.collect(), is_exhaustive, is_approximate, is_weak }
     }
 }

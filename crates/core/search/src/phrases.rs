@@ -1,6 +1,7 @@
 //! The owner's synonyms and pins, in the form that the public page holds. They cost no lookup.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,7 @@ use crate::boundaries::CONTRACTION_SUFFIXES;
 use crate::boundaries::is_hyphenated;
 use crate::inner_words::{list_inner_words, starts_syllable};
 use crate::notation::{is_digit, join_digit_groups, normalize_characters};
+use crate::reordering::ReorderableTerm;
 use crate::text::{get_prefix, stem_word};
 use crate::token::{Token, split_normalized_tokens, split_tokens};
 
@@ -26,6 +28,16 @@ pub(crate) struct PhraseRule {
     pub phrases: Vec<String>,
     /// The meaning of a synonym, or the title of a pinned record.
     pub text: String,
+}
+
+/// A term with the phrases of synonyms replaced by their meanings.
+#[derive(Default)]
+pub(crate) struct ReplacedTerm {
+    pub text: String,
+    /// Whether it has content words besides the meanings.
+    pub has_other_words: bool,
+    /// Whether the term has the words of the phrase, but not the phrase itself. No hit is exact for such a meaning.
+    pub is_reordered: bool,
 }
 
 /// Letters that some keyboards type for an apostrophe.
@@ -216,7 +228,7 @@ impl<'a> PhraseTable<'a> {
     }
 
     /// See [`PhraseRules::replace_synonyms`]. `readings` are those of `tokens`, which are those of `normalized`.
-    fn replace_phrases(&self, normalized: &str, tokens: &[Token], readings: &[Vec<Reading>]) -> Option<(String, bool)> {
+    fn replace_phrases(&self, normalized: &str, tokens: &[Token], readings: &[Vec<Reading>]) -> Option<ReplacedTerm> {
         let (mut replaced, mut copied_end, mut index, mut has_other_words) = (String::new(), 0, 0, false);
         while let Some(token) = tokens.get(index) {
             let get_priority = |other: &PhraseMatch| {
@@ -238,7 +250,31 @@ impl<'a> PhraseTable<'a> {
             replaced.extend(normalized[copied_end..].starts_with(char::is_alphanumeric).then_some(' '));
             has_other_words |= best.count_affix_bytes() > 0;
         }
-        (copied_end > 0).then(|| (replaced + &normalized[copied_end..], has_other_words))
+        if copied_end == 0 {
+            return self.replace_reordered_phrase(normalized, tokens);
+        }
+        Some(ReplacedTerm { text: replaced + &normalized[copied_end..], has_other_words, is_reordered: false })
+    }
+
+    /// Returns each phrase whose words `tokens` have in any order, with the index of its rule and its tokens.
+    fn find_reordered_matches(&self, tokens: &[Token]) -> Vec<(&'a str, usize, Range<usize>)> {
+        let (term, phrases) = (ReorderableTerm::new(tokens), self.buckets.iter().flatten());
+        Vec::from_iter(
+            phrases.filter_map(|&(phrase, rule_index)| Some((phrase, rule_index, term.find_phrase(phrase)?))),
+        )
+    }
+
+    /// Replaces only the phrase with the most words.
+    fn replace_reordered_phrase(&self, normalized: &str, tokens: &[Token]) -> Option<ReplacedTerm> {
+        let matches = self.find_reordered_matches(tokens).into_iter();
+        let (_, rule_index, range) =
+            matches.max_by_key(|&(phrase, rule_index, _)| (phrase.matches(' ').count(), Reverse(rule_index)))?;
+        let (start, end) = (tokens[range.start].span.start, tokens[range.end - 1].span.end);
+        Some(ReplacedTerm {
+            text: [&normalized[..start], &self.rules[rule_index].text, &normalized[end..]].join(" "),
+            has_other_words: tokens[..range.start].iter().chain(&tokens[range.end..]).any(|token| !token.is_stop_word),
+            is_reordered: true,
+        })
     }
 }
 
@@ -259,7 +295,7 @@ impl PhraseRules {
         let tokens = split_normalized_tokens(&normalized);
         let readings = list_readings(&tokens);
         mark_pins(&readings);
-        let (replaced, _) = synonyms.replace_phrases(&normalized, &tokens, &readings).unwrap_or_default();
+        let replaced = synonyms.replace_phrases(&normalized, &tokens, &readings).unwrap_or_default().text;
         mark_pins(&read_text(&select_pinned_text(&replaced)));
         if tokens.iter().any(has_alternatives) {
             mark_pins(&list_readings(&Vec::from_iter(tokens.iter().flat_map(split_alternatives))));
@@ -276,13 +312,24 @@ impl PhraseRules {
                 mark_pins(&read_text(&self.synonyms[inner.rule_index].text));
             }
         }
+        // Another synonym of the term must not hide a crisis. A phrase in its own order has had its turn above, where a
+        // longer one may have overruled it.
+        for (phrase, rule_index, range) in synonyms.find_reordered_matches(&tokens) {
+            let readings = &readings[range.start..];
+            if readings[0].iter().any(|reading| match_phrase(phrase, reading, 0, readings).is_some()) {
+                continue;
+            }
+            if !std::mem::replace(&mut is_meaning_read[rule_index], true) {
+                mark_pins(&read_text(&self.synonyms[rule_index].text));
+            }
+        }
+        pins.find_reordered_matches(&tokens).into_iter().for_each(|(_, rule_index, _)| is_pinned[rule_index] = true);
         let matched_pins = self.pins.iter().zip(is_pinned).filter(|&(_, is_pinned)| is_pinned);
         matched_pins.map(|((rule, key), _)| (&**key, &*rule.text)).collect()
     }
 
-    /// Returns the term with each phrase replaced by its meaning, and whether other content words remain. Returns
-    /// `None` if it has no phrase.
-    pub(crate) fn replace_synonyms(&self, term: &str) -> Option<(String, bool)> {
+    /// Returns `None` if the term has no phrase.
+    pub(crate) fn replace_synonyms(&self, term: &str) -> Option<ReplacedTerm> {
         let normalized = normalize_characters(term);
         let tokens = split_normalized_tokens(&normalized);
         PhraseTable::new(&self.synonyms).replace_phrases(&normalized, &tokens, &list_readings(&tokens))

@@ -5,11 +5,13 @@ use std::fmt;
 /// Most hits that a search returns.
 pub const MAX_HIT_COUNT: usize = 50;
 
-/// A record that matches the term. Its `Debug` output omits the key and the title.
+/// A record that matches the term. Its `Debug` output omits every field.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SearchHit {
     pub key: Vec<u8>,
     pub title: String,
+    /// If another hit has the same title, some of this record's keywords, such as its town. Otherwise it is empty.
+    pub distinction: String,
 }
 
 /// The outcome of a search. Its `Debug` output omits every field, since each depends on the term.

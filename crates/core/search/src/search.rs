@@ -4,6 +4,7 @@ use crate::editor_scopes::EditorScopes;
 use crate::entry_codec::{decode_entries, list_coded_words};
 use crate::error::IndexError;
 use crate::exactness::is_exact_match;
+use crate::filter::SearchFilter;
 use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
 use crate::parameters::{INDEX_REVISION, LOOKUP_COUNT};
 use crate::phrases::select_pinned_text;
@@ -27,6 +28,8 @@ pub struct Search {
     query: Query,
     /// The term with the owner's synonyms replaced, if it has any.
     synonym_query: Option<Query>,
+    /// See [`crate::phrases::ReplacedTerm::is_reordered`].
+    is_synonym_reordered: bool,
     /// More of the term than `query` has.
     pinned_term: String,
     keys: Vec<ListKey>,
@@ -39,10 +42,11 @@ impl Search {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
         let query = Query::new(term, vocabulary);
         let (mut keys, mut synonym_query) = (query.choose_lists(LOOKUP_COUNT), None);
-        if let Some((term, has_other_words)) = vocabulary.extension.rules.replace_synonyms(truncate_term(term)) {
-            let synonym_query = synonym_query.insert(Query::new(&term, vocabulary));
+        let replaced_term = vocabulary.extension.rules.replace_synonyms(truncate_term(term));
+        if let Some(replaced_term) = &replaced_term {
+            let synonym_query = synonym_query.insert(Query::new(&replaced_term.text, vocabulary));
             let mut synonym_keys = synonym_query.choose_lists(2);
-            if !has_other_words {
+            if !replaced_term.has_other_words {
                 // The meaning is often a whole title.
                 synonym_keys.insert(synonym_keys.len().min(1), synonym_query.title_list_key.clone());
             }
@@ -56,7 +60,8 @@ impl Search {
         }
         keys.truncate(query.count_chosen_lists(vocabulary));
         keys.resize(vocabulary.get_lookup_count(), query.title_list_key.clone());
-        Self { query, synonym_query, pinned_term: select_pinned_text(term), keys }
+        let is_synonym_reordered = replaced_term.is_some_and(|term| term.is_reordered);
+        Self { query, synonym_query, is_synonym_reordered, pinned_term: select_pinned_text(term), keys }
     }
 
     /// Returns [`Vocabulary::get_lookup_count`] keys. All must be looked up, duplicates included.
@@ -70,6 +75,16 @@ impl Search {
         values: &[Option<Vec<u8>>],
         vocabulary: &Vocabulary,
     ) -> Result<SearchResults, IndexError> {
+        self.rank_filtered_results(values, vocabulary, &SearchFilter::default())
+    }
+
+    /// Like [`Search::rank_results`]. The flags describe the hits that `filter` leaves.
+    pub fn rank_filtered_results(
+        &self,
+        values: &[Option<Vec<u8>>],
+        vocabulary: &Vocabulary,
+        filter: &SearchFilter,
+    ) -> Result<SearchResults, IndexError> {
         let queries = || [&self.query].into_iter().chain(&self.synonym_query).filter(|query| !query.words.is_empty());
         let (mut lists, mut complete_keys, mut pages) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (key, value)) in self.keys.iter().zip(values).enumerate() {
@@ -78,12 +93,12 @@ impl Search {
             } else if !key.has_kind(ListKind::PairPage) {
                 let PostingList { is_truncated, postings } = PostingList::decode(value.as_deref())?;
                 complete_keys.extend((!is_truncated).then_some(key));
-                lists.push((
-                    key,
-                    postings.iter().map(|posting| (posting.entry, posting.relevance.text_strength)).collect(),
-                ));
+                let postings = postings.iter().filter(|posting| filter.only.contains_key(posting.entry.key));
+                lists.push((key, postings.map(|posting| (posting.entry, posting.relevance.text_strength)).collect()));
             } else if let Some(value) = value {
-                pages.push(decode_entries(value, &list_coded_words(vocabulary))?);
+                let mut entries = decode_entries(value, &list_coded_words(vocabulary))?;
+                entries.retain(|entry| filter.only.contains_key(&entry.key));
+                pages.push(entries);
             }
         }
         let count_words = |entry: Entry| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
@@ -102,12 +117,14 @@ impl Search {
         let is_exact = |entry: Entry| {
             let postings = lists.iter().flat_map(|(_, postings)| postings).filter(|(other, _)| other.key == entry.key);
             let texts = Vec::from_iter(postings.map(|(other, _)| other.keywords).chain([entry.title]));
-            queries().any(|query| is_exact_match(&query.all_tokens, &texts))
+            let mut exact_queries = queries().take(if self.is_synonym_reordered { 1 } else { 2 });
+            exact_queries.any(|query| is_exact_match(&query.all_tokens, &texts))
         };
         let mut results = select_hits(
             best_ratings,
             &vocabulary.extension.rules.find_pins(&self.pinned_term),
             vocabulary.get_scopes(),
+            &filter.prefer,
             is_exact,
         );
         results.is_exhaustive &= has_all_entries

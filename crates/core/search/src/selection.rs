@@ -1,6 +1,7 @@
 //! The choice and order of the hits among the rated records.
 
 use crate::editor_scopes::EditorScopes;
+use crate::filter::KeySelection;
 use crate::list::Entry;
 use crate::query::take_best;
 use crate::ranking::{EXACT_TITLE_BONUS, Rating};
@@ -21,6 +22,9 @@ const MAX_REPEAT_COUNT: u8 = 3;
 /// On the first screen, each hit also multiplies the scores of titles with the same words of the term by this.
 const SAME_WORDS_FACTOR: f32 = 0.7;
 const FIRST_SCREEN_HIT_COUNT: usize = 5;
+
+/// Multiplies the score of a record that the reader does not prefer. No score puts another number or sign first.
+const UNPREFERRED_FACTOR: f32 = 0.5;
 
 /// A record is not compared with those of a scope that lacks it, so that no credential can remove it.
 fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorScopes) {
@@ -52,13 +56,17 @@ pub(crate) fn select_hits(
     mut ratings: Vec<(Entry, Rating)>,
     pins: &[(&str, &str)],
     scopes: &EditorScopes,
+    preferred_keys: &KeySelection,
     is_exact: impl Fn(Entry) -> bool,
 ) -> SearchResults {
     remove_weak_candidates(&mut ratings, scopes);
+    for (_, rating) in ratings.iter_mut().filter(|(entry, _)| !preferred_keys.contains_key(entry.key)) {
+        rating.score -= (1.0 - UNPREFERRED_FACTOR) * (rating.score % EXACT_TITLE_BONUS);
+    }
     let mut hits: Vec<SearchHit> = Vec::new();
     for &(key, title) in pins.iter().take(MAX_HIT_COUNT) {
         ratings.retain(|(entry, _)| entry.key != key.as_bytes());
-        hits.push(SearchHit { key: key.into(), title: title.to_owned() });
+        hits.push(SearchHit { key: key.into(), title: title.to_owned(), distinction: String::new() });
     }
     for index in 0..ratings.len() {
         ratings[index].1.predecessor_count =
@@ -96,7 +104,11 @@ pub(crate) fn select_hits(
     }
     scopes.limit_hit_shares(&mut ordered, |&(entry, _)| entry);
     let (listed, omitted) = ordered.split_at(ordered.len().min(MAX_HIT_COUNT - hits.len()));
-    hits.extend(listed.iter().map(|(entry, _)| SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() }));
+    hits.extend(listed.iter().map(|(entry, _)| {
+        let has_equal_title = listed.iter().filter(|(other, _)| other.title == entry.title).count() > 1;
+        let distinction = if has_equal_title { entry.keywords.replace('\n', " ") } else { String::new() };
+        SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned(), distinction }
+    }));
     let has_complete_hit = listed.iter().any(|(_, rating)| rating.has_all_words);
     let first_share = listed.first().map(|(_, rating)| rating.query_share);
     let is_exhaustive = omitted.iter().all(|(_, rating)| !rating.has_all_words_in_title);

@@ -54,7 +54,7 @@ fn pinned_record_is_first_for_a_term_that_contains_its_phrase() {
 }
 
 #[test]
-fn phrase_matches_only_as_consecutive_whole_words() {
+fn phrase_matches_only_as_whole_words() {
     assert_first_hits(&[("end of life", "End of Life Issues"), ("kill insects", "Pesticides that kill insects")]);
     for index in create_indexes_with_rules() {
         assert!(index.run_search("overkill myself").hits.iter().all(|hit| hit.title != "Suicide"));
@@ -95,5 +95,45 @@ fn synonym_makes_a_named_sign_exact() {
     {
         let results = index.run_search(term);
         assert_eq!((&results.hits[0].key, results.is_approximate), (&records[expected_index].key, false), "{term}");
+    }
+}
+
+#[test]
+fn words_of_a_phrase_match_in_any_order_but_no_number_sign_or_negation_moves() {
+    let titles = ["Arrhythmia", "Stroke", "Juvenile diabetes", "Receptor-free tumors", "Heart surgery", "Hypertension"];
+    let (records, mut rules) = (create_titled_records(&titles), PhraseRules::default());
+    for (phrase, meaning) in [
+        ("racing heart", "arrhythmia"),
+        ("face drooping", "stroke"),
+        ("type 1", "juvenile diabetes"),
+        ("ER negative", "receptor-free tumors"),
+        ("high bp", "hypertension"),
+        ("the pressure", "hypertension"),
+    ] {
+        rules.add_synonym(&[phrase.to_owned()], meaning);
+    }
+    rules.add_pin(&["stroke".to_owned(), "slurred speech".to_owned()], "key-1", Some(&records[1]));
+    let index = MemoryIndex::build(&records).with_rules(rules);
+    for (term, expected_title, is_approximate) in [
+        ("racing heart", "Arrhythmia", false),
+        ("heart racing", "Arrhythmia", true),
+        ("my heart keeps racing", "Arrhythmia", true),
+        ("my face is drooping", "Stroke", false),
+        ("high bp and a droop in her face", "Stroke", false),
+        ("speech is suddenly slurred", "Stroke", false),
+    ] {
+        let results = index.run_search(term);
+        assert_eq!((&*results.hits[0].title, results.is_approximate), (expected_title, is_approximate), "{term}");
+    }
+    for term in [
+        "heart is not racing",
+        "heart isn't racing",
+        "no heart racing",
+        "1 type",
+        "pressure in the ear",
+        "PR negative ER",
+        "sugar high but bp low",
+    ] {
+        assert!(index.run_search(term).hits.iter().all(|hit| hit.title == "Heart surgery"), "{term}");
     }
 }

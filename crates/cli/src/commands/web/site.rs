@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tpir_client::sans_io::Session;
 use tpir_client::{ClientConfig, EndpointPolicy};
 
-use super::translations::{load_translations, read_translation};
+use super::translations::{is_language_tag, load_translations, read_translation};
 use crate::commands::generate::{DEFAULT_NEARBY_PREFIX, parse_prefix};
 
 const INDEX_FILE: &str = "index.html";
@@ -36,6 +36,12 @@ pub struct SiteArguments {
     /// Offer a search for clinics by postcode or position. PREFIX is that of `tpir generate nearby`.
     #[arg(long, value_name = "PREFIX", num_args = 0..=1, default_missing_value = DEFAULT_NEARBY_PREFIX, value_parser = parse_prefix)]
     nearby: Option<String>,
+    /// Let readers limit a search to clinics, whose keys start with this text, or to guides, which are the rest.
+    #[arg(long = "clinic-prefix", value_name = "TEXT", value_parser = parse_key)]
+    clinic_prefixes: Vec<String>,
+    /// The keys that start with PREFIX are in language TAG, and its readers' searches prefer them. Repeatable.
+    #[arg(long = "language-prefix", value_name = "TAG=PREFIX", value_parser = parse_language_prefix)]
+    language_prefixes: Vec<(String, String)>,
     /// Text that the page always shows, also while no server answers, such as whom to call in an emergency.
     #[arg(long, value_name = "TEXT")]
     emergency_notice: Option<String>,
@@ -78,9 +84,15 @@ impl Site {
             None => BTreeMap::new(),
         };
         let (server_urls, translations) = (format_server_urls(&config)?, serde_json::to_string(&translations)?);
-        let settings = serde_json::json!({"homeKey": arguments.home, "nearbyPrefix": arguments.nearby}).to_string();
+        let settings = serde_json::json!({
+            "homeKey": arguments.home,
+            "nearbyPrefix": arguments.nearby,
+            "clinicPrefixes": arguments.clinic_prefixes,
+            "languagePrefixes": arguments.language_prefixes,
+        });
         let notice = arguments.emergency_notice.unwrap_or_default();
-        let texts = [server_urls, translations, serde_json::to_string(&config)?, arguments.title, settings, notice];
+        let texts =
+            [server_urls, translations, serde_json::to_string(&config)?, arguments.title, settings.to_string(), notice];
         Ok(Self { index_html: fill_template(&asset_directory, texts)?, asset_directory })
     }
 
@@ -113,6 +125,11 @@ impl Site {
 
 fn parse_key(text: &str) -> Result<String, tpir_table::TableError> {
     tpir_table::validate_key(text.as_bytes()).map(|()| text.into())
+}
+
+fn parse_language_prefix(text: &str) -> Result<(String, String), &'static str> {
+    let pair = text.split_once('=').filter(|(tag, prefix)| is_language_tag(tag) && !prefix.is_empty());
+    pair.map(|(tag, prefix)| (tag.into(), prefix.into())).ok_or("expected a language and a key prefix, such as es=es/")
 }
 
 /// `texts` replace [`PLACEHOLDERS`].

@@ -76,7 +76,7 @@ pub fn load_translations(directory: &Path, english: &Translation) -> Result<BTre
 }
 
 /// Accepts `language[-Script][-REGION]` of BCP 47.
-fn is_language_tag(tag: &str) -> bool {
+pub fn is_language_tag(tag: &str) -> bool {
     let has_letters = |part: &str, length: usize| part.len() == length && part.bytes().all(|b| b.is_ascii_alphabetic());
     let mut parts = tag.split('-').peekable();
     let has_language = parts.next().is_some_and(|part| has_letters(part, 2) || has_letters(part, 3));

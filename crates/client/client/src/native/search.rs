@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::ready;
 use tokio::task::spawn_blocking;
-use tpir_search::{SearchResults, measure_round_delay};
+use tpir_search::{SearchFilter, SearchResults, measure_round_delay};
 
 use super::worker::{join_task, run_with_margin};
 use crate::sans_io::{PlannerStep, TitleSearch};
@@ -24,7 +24,14 @@ impl FetchedSearch {
     /// Ranks the titles. The running time depends on the term, so do not call this on a thread that serves
     /// connections, and let no request or close wait for it.
     pub fn rank_titles(self) -> Result<SearchResults, SearchError> {
-        TitleSearch::new(self.public_page)?.rank_titles(&self.term, self.rows)
+        self.rank_filtered_titles(SearchFilter::default())
+    }
+
+    /// Like [`Self::rank_titles`], for a reader who has chosen a kind of record or a language.
+    pub fn rank_filtered_titles(self, filter: SearchFilter) -> Result<SearchResults, SearchError> {
+        let mut search = TitleSearch::new(self.public_page)?;
+        search.filter = filter;
+        search.rank_titles(&self.term, self.rows)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The two steps of a search that read the term. Neither runs on a thread that serves connections.
 
 use tpir_protocol::{decode, encode};
-use tpir_search::{IndexError, Search, SearchResults, Vocabulary};
+use tpir_search::{IndexError, Search, SearchFilter, SearchResults, Vocabulary};
 
 use super::FetchedRow;
 use crate::{Refusal, RefusalReason};
@@ -22,12 +22,15 @@ pub struct SearchKeys(pub(super) Vec<Vec<u8>>);
 /// The decoded public page of one version. The timeout of both steps is [`tpir_search::measure_round_delay`].
 pub struct TitleSearch {
     vocabulary: Vocabulary,
+    /// Applies to [`Self::rank_titles`].
+    pub filter: SearchFilter,
 }
 
 impl TitleSearch {
     /// This work is the same for every term, so it precedes the timeout.
     pub fn new(public_page: FetchedRow) -> Result<Self, SearchError> {
-        Ok(Self { vocabulary: Vocabulary::decode(&find_value(public_page)?.unwrap_or_default())? })
+        let vocabulary = Vocabulary::decode(&find_value(public_page)?.unwrap_or_default())?;
+        Ok(Self { vocabulary, filter: SearchFilter::default() })
     }
 
     pub fn choose_keys(&self, term: &str) -> SearchKeys {
@@ -41,7 +44,7 @@ impl TitleSearch {
             return Err(Refusal::new(RefusalReason::DecodingTimedOut, 0).into());
         }
         let values = rows.into_iter().map(find_value).collect::<Result<Vec<_>, _>>()?;
-        Ok(search.rank_results(&values, &self.vocabulary)?)
+        Ok(search.rank_filtered_results(&values, &self.vocabulary, &self.filter)?)
     }
 }
 

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde_json::Value;
 use tpir_search::{
     INDEX_REVISION, IndexBuilder, IndexEdit, IndexError, Indexer, PhraseRules, RecordChange, STATISTICS_KEY, Search,
-    SearchResults, TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer, needs_rebuild, update_index,
+    SearchFilter, SearchResults, TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer, needs_rebuild, update_index,
 };
 use tpir_table::Record;
 
@@ -80,10 +80,14 @@ impl MemoryIndex {
     }
 
     pub fn run_search(&self, term: &str) -> SearchResults {
+        self.run_filtered_search(term, SearchFilter::default())
+    }
+
+    pub fn run_filtered_search(&self, term: &str, filter: SearchFilter) -> SearchResults {
         let vocabulary = self.indexer.get_vocabulary();
         let search = Search::new(term, vocabulary);
         let values: Vec<_> = search.list_keys().iter().map(|key| self.values.get(key).cloned()).collect();
-        search.rank_results(&values, vocabulary).unwrap()
+        search.rank_filtered_results(&values, vocabulary, &filter).unwrap()
     }
 
     pub fn with_rules(self, rules: PhraseRules) -> Self {
