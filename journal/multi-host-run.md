@@ -1,0 +1,100 @@
+# The run on separate hosts
+
+This entry was written before the run. `docs/multi-host.md` has the steps and the targets.
+
+## The question
+
+Do 15,000 new browsers a second get verified records of the 2M x 4 KB text table at p99 <= 250 ms, without a refusal, for ten
+minutes, on 24 cores for each operator and 80 for all relays? Is their peak 2.6 times that of a third of them? Does that rate hold while
+hosts, operators and relays fail?
+
+One host cannot answer this. Its 32 cores are a twelfth of those needed, its nodes share one memory bus and no network, and nothing on
+it can go silent or lose power. Each failure is developed in a rehearsal first, and the hosts only confirm it at full size.
+
+## Sizes
+
+| Role | Hosts | Cores each | Why |
+|---|---|---|---|
+| Owner | 3 | 4 | One publisher each. Host 0 also creates the table and imports. |
+| Operators | 7 x 3 | 8 | Three replicas, so that two remain after a failure. One host also has the mirror. |
+| Relays | 20 | 4 | A host's tunnel is one thread, and carried about 1,000 relayed lookups a second in the prototype. Each gets 820. |
+| Generators | 35, of which 3 are spares | 4 | 469 lookups a second each, at 3 to 4 ms of CPU time. |
+
+That is 79 hosts and 400 cores. With the spares, the servers get 16,400 lookups a second.
+
+| The scan hosts | Size file | Scenarios |
+|---|---|---|
+| All have GFNI | `production.toml` | All |
+| Any lacks it | `reference.toml`, the 1M x 1 KB table | All |
+| The same hosts, afterwards | `production-sharded.toml` | `peak-search` only, since three shards without a replica survive no failure |
+
+The surge asks 1,400 lookups a second of each generator. It has the cores for that only if most are refused before a query is sealed. If
+more than three are late, that row is inconclusive, and is repeated with more generators and nothing else changed.
+
+## Schedule
+
+1. Start the owner's three hosts alone. The table takes 26 CPU minutes, which is 1.5 core-hours there and would be 45 with every host waiting.
+2. Add the other hosts, `start`, `wait` and `write-imports`. Check their CPUs first, since the table depends on them.
+3. `control`. If it misses 250 ms, the network or the generators are the limit, and no later miss can be attributed to tpir.
+4. `steady` with `--event-seconds 30`. If it misses, run `peak-search`, and use the rate that it finds for everything else.
+5. `steady`, `peak-search` and `peak-search-third`.
+6. The failures, in the order of `describe`. `release` and `growth` are last, because they change the table.
+7. `control` again.
+
+The loads take 46 minutes. With 45 s between them and ten minutes of set-up, that is about 480 core-hours. Fetch the results after each
+scenario, since a host can be lost.
+
+## The rule for excluding a generator
+
+It is fixed here and in `results.py`. From the end of the warm-up to the end of the load, a generator is excluded if
+
+- its host lost more than 0.5 cores to other tenants on average, or
+- it started its lookups more than 20 ms late at p99, or
+- it has no result.
+
+A peak search applies the rule only up to its stage at the stated peak, since its later stages overload the generators too.
+
+In the prototype's runs, generators that lost under one core agreed within 20 ms at p99, and one that lost three made the whole tail. Half
+a core is on the safe side of that, and 20 ms is the limit that `tpir bench` already has. The report prints the figures with and without the
+excluded generators. With more than three excluded, the rest offer less than 15,000 a second, and the run is inconclusive. A wrong answer
+counts at any generator, and no server is excluded.
+
+A start delay can also be an effect: slow servers leave a generator with more lookups in progress. That would make many late at once, so
+it gives an inconclusive run and not a better one.
+
+## What the earlier runs lost, and what prevents it
+
+| Loss | Now |
+|---|---|
+| Generators needed 30 s to list 2M keys, and the start time had passed | They list 100,000. A server's work does not depend on the key. `run` refuses a time that is too near, and `cancel` ends a scenario that only some hosts began. |
+| 41 generators ran out of their 20,000 file descriptors | `start` computes the connections that all servers can keep, and refuses a size that does not fit. The production size needs 19,100 with every relay dead. The hard limit could not be raised on the development host, so the size does not rely on that. |
+| The histories were too large to merge | Each generator checks its own answers, and keeps a histogram for each second. |
+| A release was checked only on unchanged keys, and the load covered half of it | `--concurrent-import` checks the changed keys too. An import that outlasts the load misses its target. |
+| A mirror was lost at an unknown time | A node that has exited, or a host without a complete journal, makes the run invalid. |
+| The control had the direct path's five connections | The control follows the relayed path's first hop. It omits the links from relays to operators. |
+
+## Wrong guesses in the rehearsal
+
+- That 7 s is enough between `run` and the start. Under other load, 23 hosts on five cores took 6 s to start their interpreters. Some began
+  the scenario and others refused it, which is why `cancel` exists.
+- That any failure ends `wait` early. The generators waited nine minutes for servers that had exited at once. Wait on the servers first.
+
+## The rehearsal
+
+Five shared Zen 5 cores with GFNI and no stolen time, the product at 7a48f57d, 20,000 x 1 KB, two replicas and three relays. The load was 120
+lookups a second, about a third of the peak there, and each event took 12 s. One run each; no lookup was wrong, refused or timed out.
+
+| Scenario | p99 ms: whole run; worst second | Verdict |
+|---|---|---|
+| `control` | 14; 30 | Met |
+| `silent-hosts`; `power-loss` | 75; 225 and 130; 200 | Met |
+| `operators-down`; `operators-paused` | 95; 185 and 85; 190 | Met |
+| `liars`; `rare-liars` | 105; 190 and 80; 110 | Met |
+| `relay-dies` | 345; 550 | Inconclusive, since all generators were late |
+| `rolling-restart`; `relays-dead` | 180; 355 and 105; 190 | Met |
+| `scan-start` | 220; 375 | Met |
+| `pauses-with-relays` | 850; 1,100 | Missed: a reader waits a second for a silent relay |
+| `release`; `growth` | 600; 900 and 460; 950 | Missed, before the pacing of `bulk-pacing.md` |
+
+The first rehearsals used addresses of 198.18.0.0/15, which a relay treats as public. At higher rates its limit on one client's connections then
+sent the generators to the direct path. The hosts of the real run must have private addresses too; `client_limit_refusals` in the detailed report shows it if not.
