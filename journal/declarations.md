@@ -50,8 +50,20 @@ with undeclared rows, and `put --as-before` of 0.3.1. Both state no format, so t
 | The publisher reads the history for every put that omits a field | Not built. Each batch of an import would decompress the history of its keys, also in a table without declarations. |
 | The editor asks for the rows that would inherit a declared field, and the publisher looks up a lone put that states all else | Chosen. |
 
-An import or a restore by an editor of 0.3.1 still inherits the current format, since its requests are those of any feed. Its `--as-before` cannot undo
+An import by an editor of 0.3.1 still inherits the current format, since its requests are those of any feed. Its `--as-before` cannot undo
 an edit that changed only the format, since that request equals a put of the current record.
+
+## A restore by an editor of 0.3.1
+
+It left the restored value under the format of a later one. Its writes name no version, and equal those of a feed.
+
+| Option | Result |
+|---|---|
+| Match the writes with the credential's earlier reads of a version | Not built. It is a guess, and another leader has not seen those reads. |
+| Look up the former value of every imported row that omits a declared field | Not built. A new value makes the lookup read its key's whole history, and an edit request reports no progress. A feed of 0.3.1 would time out on an old table, as in F14. |
+| Refuse the restore's first read, the only one with `include_reverts`, if a declaration would have to change | Chosen. It reads only the history since the export, and nothing has been written. New editors send a header, which older publishers ignore. |
+
+If that read takes over 2 s, its status has been sent, and the old editor reports an unavailable publisher instead of the reason.
 
 ## Measurements
 

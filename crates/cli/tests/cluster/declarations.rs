@@ -3,8 +3,12 @@
 use serde_json::{Value, json};
 
 use tpir_editor::{ApiClient, DeclarationPlan};
+use tpir_fixtures::wait_until;
 use tpir_protocol::declaration::DeclarationChanges;
+use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::edit::{EditRequest, HintChanges, Operation};
+use tpir_protocol::history::LATER_EDITS_PATH;
+use tpir_transport::{HttpClient, NetError, TlsClientConfig};
 
 use crate::fixture::Fixture;
 
@@ -234,6 +238,43 @@ fn an_undo_by_an_editor_without_declarations_brings_back_the_format_of_the_value
         let operations = vec![Operation::put("en/dose", Some("Dose".into()), b">38".to_vec()).with_hints(hints)];
         runtime.block_on(client.apply_edits(&EditRequest { operations }, None)).unwrap();
         assert_result(&fixture, "export backup.csv", "en/dose", json!([">38", "text", language]));
+    }
+}
+
+#[test]
+fn a_restore_by_an_editor_without_declarations_is_refused_only_if_it_must_change_one() {
+    let fixture = start_fixture();
+    let config: EditorConfig = tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap();
+    let (tls, runtime) = (
+        TlsClientConfig::new(&config.owner_ca_certificate_pem, None).unwrap(),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    fixture.write_file("feed.csv", "key,value\nen/dose,**80**\nen/new,**6**\n");
+    fixture.write_file("deletion.csv", "key,value\nen/cold,Rest\n");
+    fixture.run_command(&format!("declare --value-format text {EDITOR}"));
+    for (command, is_refused) in [
+        ("declare --language en", false),
+        ("import feed.csv", false),
+        ("import feed.csv --prefix en/ --value-format markdown", true),
+        ("import deletion.csv --prefix en/ --delete-missing --max-delete-percent 100", true),
+        ("put en/dose --value 80 --value-format html", false),
+    ] {
+        let version = fixture.run_json_command(&format!("export backup.jsonl {EDITOR}"))["version"].clone();
+        fixture.run_command(&format!("{command} {EDITOR}"));
+        // This is the first request of a restore in release 0.3.1.
+        let body = json!({"keys": ["en/dose", "en/new"], "after_version": version, "include_reverts": true});
+        let send_request = |address: &String| {
+            let request =
+                axum::http::Request::post(LATER_EDITS_PATH).header("authorization", format!("Bearer {}", config.token));
+            let client = HttpClient::new(address, &tls);
+            runtime.block_on(client.send_checked(request.body(body.to_string().into()).unwrap())).map(drop)
+        };
+        let is_expected = |result: Result<(), NetError>| match result {
+            Ok(()) => !is_refused,
+            Err(error) => is_refused && error.to_string().contains("en/dose"),
+        };
+        wait_until(command, || config.publishers.iter().map(send_request).any(is_expected));
+        fixture.run_command(&format!("import backup.jsonl --keep-edits-after {version} --delete-missing {EDITOR}"));
     }
 }
 

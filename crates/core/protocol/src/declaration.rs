@@ -12,6 +12,9 @@ use crate::edit::HexHash;
 /// `POST` [`FormerDeclarationsRequest`]: [`FormerDeclarationsReply`].
 pub const FORMER_DECLARATIONS_PATH: &str = "/v1/former-declarations";
 
+/// The value `true` states that the caller writes formats and languages when it restores an export.
+pub const RESTORES_DECLARATIONS_HEADER: &str = "restores-declarations";
+
 /// Removes a field of a declaration. It is no format, and no language has a code of four letters.
 pub const UNDECLARED: &str = "none";
 

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, Method, Request, Response};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
-use tpir_protocol::declaration::{FORMER_DECLARATIONS_PATH, FormerDeclarationsReply, FormerDeclarationsRequest};
+use tpir_protocol::declaration::{
+    FORMER_DECLARATIONS_PATH, FormerDeclarationsReply, FormerDeclarationsRequest, RESTORES_DECLARATIONS_HEADER,
+};
 use tpir_protocol::deployment::{Deployment, EditorConfig};
 use tpir_protocol::edit::{
     self, AnnotatedEditRequest, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry,
@@ -101,7 +103,10 @@ impl ApiClient {
             replicas: create_clients().collect(),
             // Separate connections, so that status requests do not queue behind large request bodies.
             leader_tracker: Arc::new(LeaderTracker::new(create_clients().collect())),
-            headers: HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]),
+            headers: HeaderMap::from_iter([
+                (CONTENT_TYPE, HeaderValue::from_static("application/json")),
+                (HeaderName::from_static(RESTORES_DECLARATIONS_HEADER), HeaderValue::from_static("true")),
+            ]),
             listing_scope: KeyScope::default(),
             note: EditNote::default(),
             timeout: DEFAULT_TIMEOUT,

@@ -209,7 +209,7 @@ pub fn submit_request(
     }
 }
 
-fn parse_boolean_header(headers: &HeaderMap, name: &str) -> Result<bool, ErrorReply> {
+pub fn parse_boolean_header(headers: &HeaderMap, name: &str) -> Result<bool, ErrorReply> {
     let value = headers.get(name).map_or(Some(false), |value| value.to_str().ok()?.parse().ok());
     value.ok_or_else(|| create_invalid_error(format!("the {name} header must be true or false")))
 }

@@ -2,9 +2,12 @@
 
 use anyhow::Result;
 use axum::body::Body;
+use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
-use tpir_protocol::declaration::{DeclarationChanges, FormerDeclarationsReply, FormerDeclarationsRequest};
+use tpir_protocol::declaration::{
+    DeclarationChanges, FormerDeclarationsReply, FormerDeclarationsRequest, RESTORES_DECLARATIONS_HEADER,
+};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT, compute_value_hash};
 use tpir_protocol::history::{
     ActivityReply, ActivityRequest, EditOrigin, HistoryReply, HistoryRequest, ImportList, LaterEdit, LaterEditsRequest,
@@ -15,6 +18,7 @@ use tpir_store::View;
 use tpir_table::{MatrixId, validate_key};
 
 use super::authentication::Caller;
+use super::edits::parse_boolean_header;
 use super::error::ApiResult;
 use super::long_reply::reply_with_progress;
 use super::state::{run_blocking, run_long_read};
@@ -33,7 +37,12 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
     Ok(Json(run_long_read(history.progress.clone(), move || history.read_key_history(&key, before_version)).await?))
 }
 
-pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
+pub async fn find_later_edits(
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Response> {
+    let restores_declarations = parse_boolean_header(&headers, RESTORES_DECLARATIONS_HEADER)?;
     let (body, _permit) = caller.read_body(body).await?;
     let LaterEditsRequest {
         mut keys,
@@ -51,6 +60,16 @@ pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) 
             keys.extend(deleted_keys.into_iter().filter(|key| scope.contains_key(key.as_bytes())));
         }
         let keys = Vec::from_iter(keys.iter().map(String::as_str).filter(|&key| Some(key) >= start_key.as_deref()));
+        // Only a restore asks for the reverts, and it has written nothing yet.
+        if include_reverts && !restores_declarations {
+            let read_record = |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+            if let Some(key) = history.find_redeclared_key(&keys, after_version, read_record)? {
+                return Ok(Err(create_invalid_error(format!(
+                    "the restore must change the value format or the language of {key:?}, which tpir 0.3.1 cannot do. \
+                     Nothing was written. Upgrade tpir; another program writes them and sends Restores-Declarations: true"
+                ))));
+            }
+        }
         let mut reply = history.find_later_edits(&keys, after_version, |origin| {
             origin.import_id.is_none()
                 || (include_reverts && origin.is_revert())
@@ -65,9 +84,9 @@ pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) 
             let unmarked_key = history.find_unmarked_keys(&keys, after_version, is_undone, read_record)?.pop_first();
             reply.partial_revert = unmarked_key.map(|(key, origin)| LaterEdit { key, origin: Some(origin) });
         }
-        Ok(reply)
+        Ok(Ok(reply))
     };
-    reply_with_progress(progress.clone(), run_long_read(progress, find_edits)).await
+    reply_with_progress(progress.clone(), async { run_long_read(progress, find_edits).await? }).await
 }
 
 pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {

@@ -117,9 +117,17 @@ impl KeyRestore {
         import_id.filter(|_| is_overridden).map(|import_id| ImportName { import_id, editor })
     }
 
-    fn finish(self) -> RestoredDeclaration {
-        let was_absent = self.content.content_hash == ShortHash::default();
-        let repeated = if was_absent { self.repeated.with_defaults(self.carried) } else { self.repeated };
+    fn was_absent(&self) -> bool {
+        self.content.content_hash == ShortHash::default()
+    }
+
+    /// Returns whether the restore leaves a record, with another declaration than the key has now.
+    fn changes_declaration(&self) -> bool {
+        (!self.was_absent() || !self.carried.is_empty()) && self.finish().restored != self.current
+    }
+
+    fn finish(&self) -> RestoredDeclaration {
+        let repeated = if self.was_absent() { self.repeated.with_defaults(self.carried) } else { self.repeated };
         RestoredDeclaration { current: self.current, restored: repeated.apply_to(self.declaration.get_result()) }
     }
 }
@@ -134,6 +142,28 @@ impl HistoryReader {
         after_version: u64,
         read_record: impl Fn(&str) -> Result<Option<Record>>,
     ) -> Result<(HashMap<&'a str, RestoredDeclaration>, BTreeSet<ImportName>)> {
+        let (restores, overridden_imports) = self.plan_restores(keys, after_version, read_record)?;
+        Ok((restores.into_iter().map(|(key, restore)| (key, restore.finish())).collect(), overridden_imports))
+    }
+
+    /// Returns the first of `keys` to which a restore of `after_version` gives another declaration.
+    pub fn find_redeclared_key<'a>(
+        &self,
+        keys: &[&'a str],
+        after_version: u64,
+        read_record: impl Fn(&str) -> Result<Option<Record>>,
+    ) -> Result<Option<&'a str>> {
+        let edited_keys = Vec::from_iter(self.select_edited_keys(keys, after_version, |_| true)?);
+        let (restores, _) = self.plan_restores(&edited_keys, after_version, read_record)?;
+        Ok(restores.into_iter().filter(|(_, restore)| restore.changes_declaration()).map(|(key, _)| key).min())
+    }
+
+    fn plan_restores<'a>(
+        &self,
+        keys: &[&'a str],
+        after_version: u64,
+        read_record: impl Fn(&str) -> Result<Option<Record>>,
+    ) -> Result<(HashMap<&'a str, KeyRestore>, BTreeSet<ImportName>)> {
         let restores = keys.iter().map(|&key| Ok((key, KeyRestore::new(read_record(key)?.as_ref()))));
         let mut restores: HashMap<_, _> = restores.collect::<Result<_>>()?;
         let convert_entry = |(_, chunk_index): ChunkId, origin: &EditOrigin, entry: Entry| {
@@ -152,7 +182,7 @@ impl HistoryReader {
             restore.add_digest(digest, before, false);
             restore.content.needs_older_edit()
         })?;
-        Ok((restores.into_iter().map(|(key, restore)| (key, restore.finish())).collect(), overridden_imports))
+        Ok((restores, overridden_imports))
     }
 }
 
