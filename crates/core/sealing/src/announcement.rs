@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ed25519_dalek::{Signature, VerifyingKey};
 use hpke::Deserializable;
 use rand_core::CryptoRng;
 use rustls_pki_types::pem::PemObject;
@@ -151,12 +150,20 @@ impl VerifiedKey {
     }
 }
 
-/// Gives `webpki` the implementation that verifies manifests, which also builds for WebAssembly.
+/// Gives `webpki` the fastest implementation that builds for the target. A new reader verifies ten signatures.
 #[derive(Debug)]
 struct Ed25519;
 
 impl SignatureVerificationAlgorithm for Ed25519 {
+    #[cfg(not(target_family = "wasm"))]
     fn verify_signature(&self, public_key: &[u8], message: &[u8], signature: &[u8]) -> Result<(), InvalidSignature> {
+        use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+        UnparsedPublicKey::new(&ED25519, public_key).verify(message, signature).map_err(|_| InvalidSignature)
+    }
+
+    #[cfg(target_family = "wasm")]
+    fn verify_signature(&self, public_key: &[u8], message: &[u8], signature: &[u8]) -> Result<(), InvalidSignature> {
+        use ed25519_dalek::{Signature, VerifyingKey};
         let verify = || VerifyingKey::try_from(public_key)?.verify_strict(message, &Signature::from_slice(signature)?);
         verify().map_err(|_| InvalidSignature)
     }

@@ -8,6 +8,8 @@
 #![forbid(unsafe_code)]
 
 mod announcement;
+#[cfg(not(target_family = "wasm"))]
+mod native_kem;
 mod pad;
 mod query;
 

@@ -2,7 +2,8 @@
 
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::XWing;
+#[cfg(target_family = "wasm")]
+use hpke::kem::XWing as HybridKem;
 use hpke::{Deserializable, HpkeError, Kem, OpModeR, OpModeS, Serializable};
 use rand_core::CryptoRng;
 use tpir_pir::OperatorId;
@@ -10,13 +11,15 @@ use tpir_protocol::sealing::QueryContext;
 use tpir_table::{MatrixId, TableId};
 use zeroize::Zeroizing;
 
+#[cfg(not(target_family = "wasm"))]
+use crate::native_kem::NativeKem as HybridKem;
 use crate::pad::{AnswerPadder, PadSecret};
 
 const INFO_PREFIX: &[u8] = b"tpir sealed query 1";
 const PAD_EXPORTER_CONTEXT: &[u8] = b"tpir pad 1";
 
-pub(crate) type PublicKey = <XWing as Kem>::PublicKey;
-type EncapsulatedKey = <XWing as Kem>::EncappedKey;
+pub(crate) type PublicKey = <HybridKem as Kem>::PublicKey;
+type EncapsulatedKey = <HybridKem as Kem>::EncappedKey;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the ciphertext is malformed, or was sealed to another key, table, operator or query")]
@@ -24,7 +27,7 @@ pub struct SealingError;
 
 /// An operator's HPKE key pair. It has no `Debug`, and its secret is erased when it is dropped.
 pub struct OpeningKey {
-    private_key: <XWing as Kem>::PrivateKey,
+    private_key: <HybridKem as Kem>::PrivateKey,
     public_key: Vec<u8>,
 }
 
@@ -42,7 +45,7 @@ impl From<HpkeError> for SealingError {
 
 impl OpeningKey {
     pub fn from_seed(secret_seed: &[u8; 32]) -> Self {
-        let (private_key, public_key) = XWing::derive_keypair(secret_seed);
+        let (private_key, public_key) = HybridKem::derive_keypair(secret_seed);
         Self { private_key, public_key: public_key.to_bytes().to_vec() }
     }
 
@@ -60,7 +63,7 @@ impl OpeningKey {
     ) -> Result<OpenedQuery, SealingError> {
         let (encapsulated_key, sealed_shares) =
             ciphertext.split_at_checked(EncapsulatedKey::size()).ok_or(SealingError)?;
-        let mut receiver = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, XWing>(
+        let mut receiver = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, HybridKem>(
             &OpModeR::Base,
             &self.private_key,
             &EncapsulatedKey::from_bytes(encapsulated_key)?,
@@ -80,7 +83,7 @@ pub(crate) fn seal_shares(
     rng: &mut impl CryptoRng,
 ) -> Result<(Vec<u8>, PadSecret), SealingError> {
     let (encapsulated_key, mut sender) =
-        hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, XWing>(&OpModeS::Base, public_key, info, rng)?;
+        hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, HybridKem>(&OpModeS::Base, public_key, info, rng)?;
     let (sealed_shares, mut secret) = (sender.seal(shares, &[])?, Zeroizing::new([0; 32]));
     sender.export(PAD_EXPORTER_CONTEXT, &mut *secret)?;
     Ok(([&encapsulated_key.to_bytes()[..], &sealed_shares].concat(), PadSecret(secret)))
