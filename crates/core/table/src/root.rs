@@ -110,7 +110,10 @@ impl RootDocument {
             };
             verify_signature(current.root_key, &signed.signatures[0])?;
             let document = signed.decode_document()?;
-            verify_signature(document.root_key, &signed.signatures[1])?;
+            // Without a change of root key, both signatures are the same bytes.
+            if (document.root_key, signed.signatures[1]) != (current.root_key, signed.signatures[0]) {
+                verify_signature(document.root_key, &signed.signatures[1])?;
+            }
             verified.signed.0.truncate(verified.rotations.len());
             verified.signed.0.push(bytes.clone());
             if document.root_key != current.root_key {
