@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Semaphore;
 use tpir_transport::{ClientId, Egress, SocketDriver, TcpInfo};
 
+use crate::cpu_meter::CpuMeter;
 use crate::delay_meter::DelayMeter;
 use crate::link_limiter::{LinkLimiter, SAMPLE_INTERVAL};
 use crate::load_controller::{GateFraction, LoadController};
@@ -37,6 +39,7 @@ pub(crate) struct Gate {
     controller: Arc<Mutex<LoadController>>,
     mode: SheddingMode,
     start_permits: Semaphore,
+    is_cpu_saturated: AtomicBool,
     /// Paces the replies to anonymous clients.
     pub egress: Arc<Egress>,
 }
@@ -54,19 +57,21 @@ pub(crate) struct GatePass {
 
 impl Gate {
     pub fn new(controller: Arc<Mutex<LoadController>>, egress: Arc<Egress>, mode: SheddingMode) -> Self {
-        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { controller, mode, start_permits: Semaphore::new(MAX_STARTING_COUNT * thread_count), egress }
+        let start_permits = Semaphore::new(MAX_STARTING_COUNT * get_thread_count());
+        Self { controller, mode, start_permits, is_cpu_saturated: false.into(), egress }
     }
 
     /// Runs until dropped.
     pub async fn monitor_link(&self) {
         let (mut limiter, mut sampled_at) = (LinkLimiter::default(), Instant::now());
         let mut queue_meter = DelayMeter::new(sampled_at);
+        let mut cpu_meter = CpuMeter::new(get_thread_count(), read_cpu_time());
         loop {
             let run_queue_delay = measure_run_queue_delay(SAMPLE_INTERVAL).await;
             let now = Instant::now();
             let (sample, round_trips) = self.egress.collect_sample(now);
             let duration = now - std::mem::replace(&mut sampled_at, now);
+            self.is_cpu_saturated.store(cpu_meter.record_sample(read_cpu_time(), duration), Relaxed);
             // Only the growth of each connection's own round trip proves a queue. Clients may merely be distant.
             for sample in round_trips {
                 queue_meter.record_sample(sample.client, sample.round_trip.saturating_sub(sample.min_round_trip), now);
@@ -93,7 +98,8 @@ impl Gate {
             controller.record_round_trip(client, tcp_info.round_trip, None, now);
         }
         let fraction = controller.admit_connection(started_at, now);
-        let is_refused = || self.mode == SheddingMode::Refuse && rand::random_bool(controller.compute_spare_fraction());
+        let spare_fraction = controller.compute_spare_fraction(self.is_cpu_saturated.load(Relaxed));
+        let is_refused = || self.mode == SheddingMode::Refuse && rand::random_bool(spare_fraction);
         (fraction.is_some() || is_refused()).then(|| GatePass {
             client,
             controller: self.controller.clone(),
@@ -117,6 +123,14 @@ impl Gate {
         }
         is_admitted
     }
+}
+
+fn get_thread_count() -> usize {
+    tokio::runtime::Handle::current().metrics().num_workers()
+}
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Returns the time since the client began to connect, on which operators at different distances or with different queues
@@ -182,13 +196,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_relay_refuses_the_connections_that_it_sheds_and_resets_them_only_if_its_own_threads_are_late() {
-        for (mode, run_queue_delay_ms, expects_reset) in
-            [(SheddingMode::Refuse, 0, false), (SheddingMode::Refuse, 100, true), (SheddingMode::Reset, 0, true)]
-        {
+    async fn a_relay_refuses_the_connections_that_it_sheds_and_resets_them_only_if_its_own_work_makes_its_threads_late()
+    {
+        for (mode, run_queue_delay_ms, is_cpu_saturated, expects_reset) in [
+            (SheddingMode::Refuse, 0, true, false),
+            (SheddingMode::Refuse, 100, false, false),
+            (SheddingMode::Refuse, 100, true, true),
+            (SheddingMode::Reset, 0, false, true),
+        ] {
             let start = Instant::now();
             let controller = Arc::new(Mutex::new(LoadController::new(LoadController::DEFAULT_MAX_DELAY, start)));
             let gate = Gate::new(controller.clone(), Arc::default(), mode);
+            gate.is_cpu_saturated.store(is_cpu_saturated, Relaxed);
             let passes = Vec::from_iter((0..3000).map(|index| {
                 let now = start + index * MILLISECOND;
                 controller.lock().record_query(0, GateFraction(Some(1.0)), 1000 * MILLISECOND, now);

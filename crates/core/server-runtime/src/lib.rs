@@ -15,6 +15,7 @@ mod client_table;
 mod config;
 mod connection;
 mod connection_table;
+mod cpu_meter;
 mod delay_meter;
 mod gate;
 mod link_limiter;

@@ -68,8 +68,9 @@ pub struct LoadController {
     admitted_fraction: f64,
     unshed_rank: f64,
     delay: Duration,
-    /// The part of `delay` that is not due to the scan.
-    connection_delay: Duration,
+    /// The parts of `delay` that are due to the I/O threads, and to the link.
+    thread_delay: Duration,
+    network_delay: Duration,
 }
 
 #[derive(Default)]
@@ -125,7 +126,8 @@ impl LoadController {
             admitted_fraction: 1.0,
             unshed_rank: 1.0,
             delay: Duration::ZERO,
-            connection_delay: Duration::ZERO,
+            thread_delay: Duration::ZERO,
+            network_delay: Duration::ZERO,
         }
     }
 
@@ -182,9 +184,11 @@ impl LoadController {
     }
 
     /// Returns the fraction of the shed connections whose handshakes the I/O threads and the link can still afford. It
-    /// reaches zero within the range in which the standing delay is held.
-    pub(crate) fn compute_spare_fraction(&self) -> f64 {
-        let delay_fraction = self.connection_delay.div_duration_f64(self.max_delay);
+    /// reaches zero within the range in which the standing delay is held. Late threads count only if `is_cpu_saturated`: otherwise
+    /// other processes take the cores, and fewer handshakes would not return them.
+    pub(crate) fn compute_spare_fraction(&self, is_cpu_saturated: bool) -> f64 {
+        let delay_fraction =
+            (self.network_delay + self.thread_delay * is_cpu_saturated.into()).div_duration_f64(self.max_delay);
         (1.5 - delay_fraction / MIN_TARGET_DELAY_FRACTION).clamp(0.0, 1.0)
     }
 
@@ -277,7 +281,7 @@ impl LoadController {
         // The other two delays include part of this one, but only in ticks in which their tasks get to run.
         let io_delay = RUN_QUEUE_WAIT_COUNT * self.run_queue_delays[0].min(self.run_queue_delays[1]);
         self.delay = io_delay.max(query_delay + handshake_delay) + self.egress_delay + link_delay;
-        self.connection_delay = io_delay.max(handshake_delay) + self.egress_delay + link_delay;
+        (self.thread_delay, self.network_delay) = (io_delay.max(handshake_delay), self.egress_delay + link_delay);
         // The gate's own bursts queue even at a server that is idle between them, so only the standing delay counts.
         let standing_delay =
             io_delay.max(standing_query_delay + standing_handshake_delay) + self.egress_delay + link_delay;
