@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crate::query_cost::{MEMORY_BOUND_BATCH_COST, limit_cost_sample};
 
 /// A matrix uses at most this fraction of the cores, unless its pass would then exceed the target duration.
-const PACED_CPU_FRACTION: f64 = 0.25;
+const PACED_CPU_FRACTION: f64 = 0.1;
 /// A pass may take this many times the target duration, rather than use more than `max_cpu_fraction` of the cores.
 const MAX_PASS_EXTENSION: u32 = 3;
 /// A pass takes at least this fraction of the target duration, so that a small matrix does not use that much.
@@ -129,8 +129,8 @@ mod tests {
 
     #[test]
     fn a_lone_pass_runs_at_once_and_continuous_ones_are_paced_up_to_the_target() {
-        let dedicated = [(1, 8), (10, 40), (30, 80), (79, 80), (200, 200)].map(|case| (1.0, case));
-        let shared = [(10, 40), (30, 80), (50, 100), (150, 240), (300, 300)].map(|case| (0.5, case));
+        let dedicated = [(1, 10), (4, 40), (10, 80), (79, 80), (200, 200)].map(|case| (1.0, case));
+        let shared = [(4, 40), (30, 80), (50, 100), (150, 240), (300, 300)].map(|case| (0.5, case));
         for (max_cpu_fraction, (cpu_ms, expected_ms)) in dedicated.into_iter().chain(shared) {
             let mut simulation = Simulation::new(max_cpu_fraction);
             assert_eq!(simulation.run_pass(cpu_ms, 1), cpu_ms);
