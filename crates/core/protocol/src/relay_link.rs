@@ -85,6 +85,8 @@ pub struct ReplicaStatus {
     /// See [`crate::lookup::ServerStatus::range`]. It always has the newest manifest.
     pub range: Option<ServedRange>,
     pub is_draining: bool,
+    /// Whether the server holds only a shard, and gets the other parts of an answer from its peers.
+    pub is_sharded: bool,
     /// See [`crate::advice::Advice::suspects`].
     pub suspects: OperatorSet,
     /// The keys with which this server can open a query.

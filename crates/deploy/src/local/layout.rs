@@ -158,7 +158,9 @@ fn plan_nodes(
     let scan_count = shard_count * u32::from(options.replica_count.get());
     // A lone lookup uses one replica of each shard, and should get all cores.
     let cores_per_shard = get_core_count() as f64 / (OPERATOR_COUNT as f64 * f64::from(shard_count));
-    let core_share = (cores_per_shard / f64::from(options.replica_count.get()) * 100.0).ceil() / 100.0;
+    // Relays keep one unsharded replica busy at a time.
+    let busy_replica_count = if options.relay_count > 0 && shard_count == 1 { 1 } else { options.replica_count.get() };
+    let core_share = (cores_per_shard / f64::from(busy_replica_count) * 100.0).ceil() / 100.0;
     let default_thread_count = NonZeroUsize::new(cores_per_shard.floor().max(core_share.ceil()) as usize);
     for id in OperatorId::all() {
         add_node(format!("mirror-{id}"), Some(id), RoleOptions::Mirror { data_directory: None }, false);

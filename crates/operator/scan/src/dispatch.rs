@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use rand::seq::IndexedRandom;
 use tpir_protocol::advice::Advice;
 use tpir_protocol::feed::Shard;
 use tpir_protocol::lookup::Refusal;
+use tpir_scan_engine::CountGuard;
 use tpir_server_runtime::GateFraction;
 
 use crate::fallback_monitor::FallbackMonitor;
@@ -26,6 +28,19 @@ use crate::version::Version;
 
 /// Added to the silence timeout, since a query waits briefly for its batch.
 const HEDGE_CHECK_MARGIN: Duration = Duration::from_millis(5);
+/// A server sheds direct queries first.
+pub(crate) const RELAYED_PRIORITY: u8 = u8::MAX;
+
+/// How a query has reached this server.
+#[derive(Clone, Copy)]
+pub(crate) enum QuerySource {
+    Direct {
+        priority: u8,
+        gate_fraction: GateFraction,
+    },
+    /// A relay has chosen this replica, and admitted the whole lookup within its credit.
+    Relay,
+}
 
 pub(crate) struct Dispatcher {
     pub shard: Shard,
@@ -35,6 +50,8 @@ pub(crate) struct Dispatcher {
     pub fallback_monitor: Mutex<FallbackMonitor>,
     /// Locked while a suspension is applied and stored, so that the file holds the latest.
     pub state_files: StateFiles,
+    /// The admitted queries that have not come from a relay.
+    pub direct_query_count: Arc<AtomicUsize>,
 }
 
 impl Dispatcher {
@@ -60,23 +77,24 @@ impl Dispatcher {
         Advice { min_priority, delay, suspects: self.fallback_monitor.lock().list_suspects(now) }
     }
 
-    pub async fn compute_answer(
-        &self,
-        query: &Query,
-        priority: u8,
-        gate_fraction: GateFraction,
-    ) -> Result<Bytes, Refusal> {
+    pub async fn compute_answer(&self, query: &Query, source: QuerySource) -> Result<Bytes, Refusal> {
+        let (priority, gate_fraction) = match source {
+            QuerySource::Direct { priority, gate_fraction } => (priority, gate_fraction),
+            QuerySource::Relay => (RELAYED_PRIORITY, GateFraction(None)),
+        };
         let now = Instant::now();
         self.fallback_monitor.lock().record_query(query.kind, now);
         let (mut part_futures, mut max_delay) = (Vec::with_capacity(self.shard.count as usize), Duration::ZERO);
         for shard in self.list_shards() {
-            let (peer, delay) = self.select_replica(shard, &query.version, now)?;
+            let (peer, delay) = self.select_replica(shard, &query.version, source, now)?;
             max_delay = max_delay.max(delay);
             part_futures.push(self.compute_part(shard, peer, query));
         }
         self.local.admission.admit_query(priority, gate_fraction, max_delay, now)?;
         let _gauge_guard =
             scopeguard::guard(self.metrics.queries_in_progress.inc(), |_| _ = self.metrics.queries_in_progress.dec());
+        let _count_guard =
+            CountGuard::new(&self.direct_query_count, usize::from(!matches!(source, QuerySource::Relay)));
         let mut parts = try_join_all(part_futures).await?;
         if self.shard == Shard::WHOLE {
             return Ok(parts.swap_remove(0));
@@ -103,6 +121,7 @@ impl Dispatcher {
         &self,
         shard: Shard,
         version: &Version,
+        source: QuerySource,
         now: Instant,
     ) -> Result<(Option<Arc<Peer>>, Duration), Refusal> {
         if shard != self.shard {
@@ -111,6 +130,9 @@ impl Dispatcher {
             return Ok((Some(peer), health.load.delay));
         }
         let (load, balance) = (self.local.get_load(now), &self.local.balance);
+        if matches!(source, QuerySource::Relay) {
+            return Ok((None, load.delay));
+        }
         let has_capacity =
             |_: &Arc<Peer>, health: &PeerHealth| is_preferred(health, version) && !balance.is_late(health.load.delay);
         let peers = self.list_healthiest_peers(shard, version, has_capacity);

@@ -31,7 +31,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn register(node: &Node, queries_in_progress: Gauge) -> Self {
+    pub fn register(node: &Node) -> Self {
         let register_counter = |name, help| node.register_metric(name, help, Counter::default());
         let register_gauge = |name, help| node.register_metric(name, help, Gauge::default());
         Self {
@@ -62,10 +62,9 @@ impl Metrics {
             device: node.register_metric("scan_device", "1 for the device that scans the records", Family::default()),
             matrix_loads: register_counter("scan_matrix_loads", "Completed loads of the matrix from the mirror"),
             version: register_gauge("scan_version", "Newest version in the matrix"),
-            queries_in_progress: node.register_metric(
+            queries_in_progress: register_gauge(
                 "scan_queries_in_progress",
                 "Client queries that are admitted and not yet answered",
-                queries_in_progress,
             ),
             matrix_bytes: register_gauge("scan_matrix_bytes", "Size of this shard's matrix"),
             delta_bytes: register_gauge("scan_delta_bytes", "Size of the row deltas kept for older versions"),

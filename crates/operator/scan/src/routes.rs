@@ -23,7 +23,7 @@ use tpir_server_runtime::{GateFraction, PeerIdentity, Rejection, decode_request,
 use tpir_table::{Hash, MAX_GROUP_COUNT};
 use tpir_transport::ClientId;
 
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{Dispatcher, QuerySource};
 use crate::forward::MAX_BATCH_QUERY_COUNT;
 use crate::local::{LoadedTable, LocalShard};
 use crate::query::Query;
@@ -181,7 +181,8 @@ async fn handle_query(
     let received_at = Instant::now();
     let mut answered_version = None;
     let compute_answer = async |query: Query| {
-        let answer = dispatcher.compute_answer(&query, request.priority, gate_fraction).await?;
+        let source = QuerySource::Direct { priority: request.priority, gate_fraction };
+        let answer = dispatcher.compute_answer(&query, source).await?;
         // The query's reservation covers the answer while that waits.
         dispatcher.membership.node.egress().wait_for_turn(answer.len()).await;
         answered_version = Some(query.version.manifest.version);

@@ -1,11 +1,11 @@
 //! Assembles a scan server from its configuration.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
-use prometheus_client::metrics::gauge::Gauge;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tpir_kernel::Kernel;
@@ -31,11 +31,12 @@ use crate::routes::{create_router, get_status};
 use crate::state_files::StateFiles;
 
 /// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. On a
-/// shared host, an I/O thread that runs out of work therefore waits this long before it polls again.
+/// shared host, an I/O thread that runs out of work therefore waits this long before it polls again. Only direct queries count as
+/// load, since a relay's arrive in batches already.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// A pass on a device takes about this long, and no scan thread needs the cache.
 const DEVICE_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MIN_BUSY_QUERY_COUNT: i64 = 32;
+const MIN_BUSY_QUERY_COUNT: usize = 32;
 /// The rest of `core_share` is for connections, and for the host's other processes.
 const SHARED_HOST_CPU_FRACTION: f64 = 0.6;
 /// The target pass is `max_backlog_ms` divided by this. Idle cores are spent on short passes, but still shorter ones
@@ -52,7 +53,7 @@ pub fn run(config: Config) -> Result<()> {
     }
     let max_delay = Duration::from_millis(scan.max_backlog_ms.get().into());
     let settings = create_engine_settings(scan, max_delay)?;
-    let query_gauge = Gauge::default();
+    let direct_query_count = Arc::<AtomicUsize>::default();
     let selection = DeviceSelection::open(scan.device.unwrap_or_default())?;
     let (io_core_count, poll_interval) = match (&selection.device, scan.core_share) {
         (Some(_), _) => (settings.core_count, Some(DEVICE_BUSY_POLL_INTERVAL)),
@@ -60,20 +61,24 @@ pub fn run(config: Config) -> Result<()> {
         // The scan prefers the other half. A delay would be paid in each of a new reader's four round trips.
         (None, None) => (settings.core_count.min(std::thread::available_parallelism()?.get().div_ceil(2) as f64), None),
     };
-    let runtime = create_runtime(io_core_count, poll_interval, query_gauge.clone())?;
-    let result = runtime.block_on(serve(config, settings, selection, max_delay, query_gauge));
+    let runtime = create_runtime(io_core_count, poll_interval, direct_query_count.clone())?;
+    let result = runtime.block_on(serve(config, settings, selection, max_delay, direct_query_count));
     // Dropping the runtime would wait for blocking tasks, such as the resolution of a name.
     runtime.shutdown_background();
     result
 }
 
 /// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
-fn create_runtime(core_count: f64, poll_interval: Option<Duration>, query_gauge: Gauge) -> Result<Runtime> {
+fn create_runtime(
+    core_count: f64,
+    poll_interval: Option<Duration>,
+    direct_query_count: Arc<AtomicUsize>,
+) -> Result<Runtime> {
     let thread_count = (core_count as usize).max(1);
     let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     builder.on_thread_park(move || {
         if let Some(poll_interval) = poll_interval
-            && query_gauge.get() >= MIN_BUSY_QUERY_COUNT
+            && direct_query_count.load(Relaxed) >= MIN_BUSY_QUERY_COUNT
         {
             std::thread::sleep(poll_interval);
         }
@@ -86,7 +91,7 @@ async fn serve(
     settings: EngineSettings,
     selection: DeviceSelection,
     max_delay: Duration,
-    query_gauge: Gauge,
+    direct_query_count: Arc<AtomicUsize>,
 ) -> Result<()> {
     let scan = config.scan;
     let node = Node::start("scan", &config.node).await?;
@@ -100,7 +105,7 @@ async fn serve(
     tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
     selection.log_selection();
 
-    let metrics = Metrics::register(&node, query_gauge);
+    let metrics = Metrics::register(&node);
     let mirror = Arc::new(MirrorLink::new(node.clone(), operator, scan.mirror_address));
     let loader = LayoutLoader {
         mirror: mirror.clone(),
@@ -156,6 +161,7 @@ async fn serve(
         metrics,
         fallback_monitor: Mutex::new(fallback_monitor),
         state_files,
+        direct_query_count,
     });
     let router = create_router(dispatcher.clone());
     let relay_service = RelayService::new(dispatcher.clone(), sealing_keys, max_delay);

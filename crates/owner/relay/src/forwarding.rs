@@ -14,6 +14,7 @@ use tpir_protocol::lookup::Refusal;
 use tpir_protocol::relay::RelayedQuery;
 use tpir_protocol::relay_link::LinkRefusal;
 use tpir_protocol::sealing::PadNonce;
+use tpir_table::MatrixId;
 use tpir_transport::ClientId;
 
 use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
@@ -63,7 +64,26 @@ struct Member {
 
 struct Transmission {
     link: Arc<Link>,
+    sent_at: Instant,
     has_failed: bool,
+    /// The replica answers other queries, so it is as good as any for a resend.
+    is_overtaken: bool,
+    is_timeout_extended: bool,
+}
+
+impl Member {
+    /// Doubles the latest transmission's timeout, once, if a later query has no answer either. The replica is then slow, which a
+    /// resend would make worse.
+    fn extend_timeout(&mut self, matrix: MatrixId, now: Instant) -> bool {
+        let Some(latest) = self.transmissions.last_mut().filter(|sent| !sent.is_overtaken && !sent.is_timeout_extended)
+        else {
+            return false;
+        };
+        latest.is_timeout_extended =
+            latest.link.lock_state().is_some_and(|state| state.can_detect_stall(matrix, latest.sent_at));
+        self.resend_at = latest.is_timeout_extended.then(|| now + (now - latest.sent_at));
+        latest.is_timeout_extended
+    }
 }
 
 impl ForwardingFailure {
@@ -129,7 +149,9 @@ impl Forwarding<'_> {
         let ((operator, sealed), transmissions) = (&self.query.members[index], &self.members[index].transmissions);
         let rank_link = |link: &Arc<Link>| {
             let mut earlier = transmissions.iter().filter(|transmission| Arc::ptr_eq(&transmission.link, link));
-            earlier.try_fold(0, |count, transmission| (!transmission.has_failed).then_some(count + 1))
+            earlier.try_fold(0, |count, transmission| {
+                (!transmission.has_failed).then_some(count + usize::from(!transmission.is_overtaken))
+            })
         };
         self.relay.operators.get_operator(*operator).choose_replica(
             &self.query.context,
@@ -155,7 +177,13 @@ impl Forwarding<'_> {
             tag: index * MAX_TRANSMISSION_COUNT + transmission_index,
         };
         let Some(timeout) = link.send_query(query, now) else { return false };
-        member.transmissions.push(Transmission { link, has_failed: false });
+        member.transmissions.push(Transmission {
+            link,
+            sent_at: now,
+            has_failed: false,
+            is_overtaken: false,
+            is_timeout_extended: false,
+        });
         // The first two transmissions have the same timeout, since two stalls in a row are more likely than a slowdown.
         member.resend_at = Some(now + timeout * (1 << transmission_index.saturating_sub(1)));
         true
@@ -186,6 +214,14 @@ impl Forwarding<'_> {
                 if padded_answers.len() == self.query.answer_bytes as usize =>
             {
                 self.add_answer(index, nonce, &padded_answers, now - started_at, now);
+                return Ok(());
+            }
+            QueryEvent::Overtaken => {
+                let transmissions = &mut self.members[index].transmissions;
+                transmissions[transmission_index].is_overtaken = true;
+                if transmission_index + 1 == transmissions.len() {
+                    self.resend_query(index, true, now);
+                }
                 return Ok(());
             }
             // The reader may be at fault, and then every replica would reply alike.
@@ -232,7 +268,10 @@ impl Forwarding<'_> {
             return Err(ForwardingFailure { operators, ..ForwardingFailure::default() });
         }
         for index in 0..self.members.len() {
-            if self.members[index].resend_at.take_if(|time| now >= *time).is_some() {
+            let member = &mut self.members[index];
+            if member.resend_at.take_if(|time| now >= *time).is_some()
+                && !member.extend_timeout(self.query.context.matrix, now)
+            {
                 self.resend_query(index, true, now);
             }
         }

@@ -14,11 +14,12 @@ const MIN_RESEND_MARGIN: Duration = Duration::from_millis(20);
 pub(crate) struct LatencyEstimate {
     mean: Duration,
     deviation: Duration,
+    min: Option<Duration>,
 }
 
 impl Default for LatencyEstimate {
     fn default() -> Self {
-        Self { mean: INITIAL_MEAN, deviation: INITIAL_MEAN / 2 }
+        Self { mean: INITIAL_MEAN, deviation: INITIAL_MEAN / 2, min: None }
     }
 }
 
@@ -27,11 +28,17 @@ impl LatencyEstimate {
     pub fn record_sample(&mut self, latency: Duration) {
         let sample = latency.min(self.compute_resend_timeout());
         let smooth = |old: Duration, new: Duration| (old * (SMOOTHING_DIVISOR - 1) + new) / SMOOTHING_DIVISOR;
-        *self = Self { mean: smooth(self.mean, sample), deviation: smooth(self.deviation, sample.abs_diff(self.mean)) };
+        (self.mean, self.deviation) = (smooth(self.mean, sample), smooth(self.deviation, sample.abs_diff(self.mean)));
+        self.min = Some(self.min.map_or(latency, |min| min.min(latency)));
     }
 
     pub fn get_mean(&self) -> Duration {
         self.mean
+    }
+
+    /// Returns the least latency so far, which is that of the network and of a pass without a queue.
+    pub fn get_min(&self) -> Duration {
+        self.min.unwrap_or(INITIAL_MEAN)
     }
 
     pub fn compute_resend_timeout(&self) -> Duration {

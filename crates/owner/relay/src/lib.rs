@@ -14,6 +14,7 @@ mod metrics;
 mod operators;
 mod page;
 mod query_limits;
+mod replica_choice;
 mod routes;
 mod sampler;
 mod state;

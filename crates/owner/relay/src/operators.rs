@@ -19,6 +19,7 @@ use tpir_transport::ClientId;
 
 use crate::avoidance::Avoidance;
 use crate::link::Link;
+use crate::replica_choice::draw_replica;
 
 const LINK_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the requests that wait for the sockets of one operator, so that one which stops reading affects no other.
@@ -37,6 +38,7 @@ pub(crate) struct Operators {
 }
 
 pub(crate) struct Operator {
+    /// In the order of their addresses, on which all relays agree.
     pub links: ArcSwap<Vec<Arc<Link>>>,
     queue_permits: Arc<Semaphore>,
     resend_budget: Mutex<f64>,
@@ -120,6 +122,7 @@ impl Operators {
             }
             Ok(())
         });
+        links.tasks.sort_by(|(left, _), (right, _)| left.address.cmp(&right.address));
         operator.links.store(Arc::new(links.tasks.iter().map(|(link, _)| link.clone()).collect()));
         result
     }
@@ -135,8 +138,7 @@ impl Operator {
         }
     }
 
-    /// Returns the best replica that `rank_link` does not exclude with `None`. Lower ranks are better. Among equal
-    /// replicas, it draws one with a weight that falls with the square of its measured latency.
+    /// Returns the best replica that `rank_link` does not exclude with `None`. Lower ranks are better.
     pub fn choose_replica(
         &self,
         context: &QueryContext,
@@ -154,13 +156,14 @@ impl Operator {
                 return None;
             }
             let is_undesirable = state.status.is_draining || state.is_avoided(now);
-            // The least of exponential draws belongs to each replica with a probability in proportion to its rate.
-            let draw =
-                -rand::random::<f64>().ln() * (state.get_mean_latency(context.matrix).as_micros() as f64).powi(2);
-            Some(((state.is_silent(), newest_version < context.version, rank, is_undesirable, draw as u64), link))
+            let is_lagging = newest_version < context.version;
+            Some(((state.is_silent(), is_lagging, rank, is_undesirable), state.describe_load(context.matrix), link))
         });
-        let best = candidates.min_by_key(|&(order, _)| order).map(|(_, link)| link.clone());
-        best.ok_or(failure)
+        let mut candidates = Vec::from_iter(candidates);
+        let best_order = candidates.iter().map(|&(order, ..)| order).min().ok_or(failure)?;
+        candidates.retain(|&(order, ..)| order == best_order);
+        let index = draw_replica(candidates.iter().map(|&(_, load, _)| load)).ok_or(failure)?;
+        Ok(candidates[index].2.clone())
     }
 
     /// Returns the backlog of the replica that is likeliest to get the next query, or `None` if none serves and replies.
@@ -170,7 +173,7 @@ impl Operator {
         let serving = states.filter(|state| !state.is_silent() && state.get_newest_version().is_some());
         let backlogs = serving.map(|state| {
             let backlog_percent =
-                if state.has_credit(1, None) { state.backlog_percent } else { state.backlog_percent.max(100) };
+                state.estimate_backlog_percent(now).max(if state.has_credit(1, None) { 0 } else { 100 });
             (state.status.is_draining || state.is_avoided(now), backlog_percent)
         });
         backlogs.min().map(|(_, backlog_percent)| backlog_percent)

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
@@ -69,13 +71,20 @@ impl RelayService {
         let _gauge_guard = scopeguard::guard(gauge.inc(), |_| _ = gauge.dec());
         let close_token = self.dispatcher.membership.node.shutdown_token().child_token();
         let credit = self.credit_pool.add_link();
-        let link = Arc::new(Link { service: self, credit, replies, silent_heartbeat_count: 0.into(), close_token });
-        let frames =
-            exchange_frames(stream, MAX_LINK_REQUEST_BYTES, outgoing_frames, |frame| link.handle_request(frame));
+        let link = &Link { service: self, credit, replies, silent_heartbeat_count: 0.into(), close_token };
+        // One task runs all of a link's requests, so the replies keep their order, from which the relay infers a stall. The
+        // link's credit bounds this queue.
+        let (requests, queued_requests) = futures::channel::mpsc::unbounded();
+        let handle_frame = |frame| {
+            link.accept_request(frame)?.into_iter().for_each(|request| _ = requests.unbounded_send(request));
+            Ok(())
+        };
+        let frames = exchange_frames(stream, MAX_LINK_REQUEST_BYTES, outgoing_frames, handle_frame);
         tokio::select! {
             biased;
             () = link.close_token.cancelled() => {}
             () = link.send_heartbeats() => tracing::info!("closing the link of a silent relay"),
+            () = queued_requests.for_each_concurrent(None, |request| request) => {}
             result = frames => tracing::debug!(error = result.err(), "a relay link has closed"),
         }
     }
@@ -95,41 +104,41 @@ impl Link {
         }
     }
 
-    fn handle_request(self: &Arc<Self>, frame: Bytes) -> Result<(), BoxError> {
+    /// Returns the future that replies to the request in `frame`, unless that needs no work or is refused at once.
+    fn accept_request(&self, frame: Bytes) -> Result<Option<BoxFuture<'_, ()>>, BoxError> {
         self.silent_heartbeat_count.store(0, Relaxed);
+        let Dispatcher { metrics, local, .. } = &*self.service.dispatcher;
         match decode(&frame)? {
-            LinkRequest::KeepAlive => {}
+            LinkRequest::KeepAlive => Ok(None),
             LinkRequest::Query { id, context, is_resend, sealed } => {
                 // Nothing is spent on a query beyond the credit, not even its decryption.
                 let Some(reservation) = self.credit.reserve_shares(context.share_count) else {
-                    self.service.dispatcher.metrics.count_relayed_query(Some(Refusal::Overloaded.into()));
+                    metrics.count_relayed_query(Some(Refusal::Overloaded.into()));
                     self.send_reply(&LinkReply::Refused { id, refusal: Refusal::Overloaded.into() });
-                    return Ok(());
+                    return Ok(None);
                 };
-                let (link, key_id, ciphertext) = (self.clone(), sealed.key_id, frame.slice_ref(sealed.ciphertext));
-                tokio::spawn(async move {
-                    let result = link.service.answer_query(context, is_resend, &key_id, &ciphertext).await;
-                    link.service.dispatcher.metrics.count_relayed_query(result.as_ref().err().copied());
+                let (key_id, ciphertext) = (sealed.key_id, frame.slice_ref(sealed.ciphertext));
+                Ok(Some(Box::pin(async move {
+                    let result = self.service.answer_query(context, is_resend, &key_id, ciphertext).await;
+                    metrics.count_relayed_query(result.as_ref().err().copied());
                     let reply = match &result {
                         Ok((nonce, padded_answers)) => LinkReply::Answer { id, nonce: *nonce, padded_answers },
                         Err(refusal) => LinkReply::Refused { id, refusal: *refusal },
                     };
-                    link.send_reserved_reply(&reply, reservation);
-                });
+                    self.send_reserved_reply(&reply, reservation);
+                })))
             }
             LinkRequest::Metadata { id, request } => {
                 let Some(reservation) = self.credit.reserve_shares(1) else {
                     self.send_reply(&LinkReply::Metadata { id, reply: Err(Refusal::Overloaded) });
-                    return Ok(());
+                    return Ok(None);
                 };
-                let link = self.clone();
-                tokio::spawn(async move {
-                    let reply = link.service.dispatcher.local.create_metadata_reply(&request).await;
-                    link.send_reserved_reply(&LinkReply::Metadata { id, reply }, reservation);
-                });
+                Ok(Some(Box::pin(async move {
+                    let reply = local.create_metadata_reply(&request).await;
+                    self.send_reserved_reply(&LinkReply::Metadata { id, reply }, reservation);
+                })))
             }
         }
-        Ok(())
     }
 
     fn send_reply(&self, reply: &LinkReply) {

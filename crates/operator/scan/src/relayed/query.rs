@@ -11,14 +11,11 @@ use tpir_protocol::relay::MAX_ANSWER_BYTES;
 use tpir_protocol::relay_link::LinkRefusal;
 use tpir_protocol::sealing::{KeyId, MAX_SHARE_COUNT, PadNonce, QueryContext};
 use tpir_sealing::OpenedQuery;
-use tpir_server_runtime::GateFraction;
 
 use super::RelayService;
+use crate::dispatch::{QuerySource, RELAYED_PRIORITY};
 use crate::query::Query;
 use crate::routes::serve_query;
-
-/// A relay has admitted the whole lookup within its credit, so this server sheds direct queries first.
-const RELAYED_PRIORITY: u8 = u8::MAX;
 
 impl RelayService {
     /// Returns the nonce and the padded answers. Every share is answered exactly as a direct query is: at the named
@@ -28,7 +25,7 @@ impl RelayService {
         context: QueryContext,
         is_resend: bool,
         key_id: &KeyId,
-        ciphertext: &[u8],
+        ciphertext: Bytes,
     ) -> Result<(PadNonce, Vec<u8>), LinkRefusal> {
         let (dispatcher, received_at) = (&*self.dispatcher, Instant::now());
         let QueryContext { version, manifest_hash, matrix, is_full, share_count } = context;
@@ -39,7 +36,7 @@ impl RelayService {
         if !(1..=MAX_SHARE_COUNT.into()).contains(&share_count) || share_count * answer_bytes > MAX_ANSWER_BYTES {
             return Err(LinkRefusal::Invalid);
         }
-        let opened = key.open_query(manifest.table_id, dispatcher.membership.operator, &context, ciphertext);
+        let opened = key.open_query(manifest.table_id, dispatcher.membership.operator, &context, &{ ciphertext });
         let OpenedQuery { shares, padder } = opened.map_err(|_| LinkRefusal::Invalid)?;
         if shares.len() != share_count * geometry.share_bytes() {
             return Err(LinkRefusal::Invalid);
@@ -50,14 +47,16 @@ impl RelayService {
         let shares = Bytes::from(shares);
         let answers = try_join_all(shares.chunks(geometry.share_bytes()).map(|share| async {
             let request = QueryRequest { priority: RELAYED_PRIORITY, version, manifest_hash, matrix, kind, share };
-            let compute_answer =
-                async |query: Query| dispatcher.compute_answer(&query, RELAYED_PRIORITY, GateFraction(None)).await;
+            let compute_answer = async |query: Query| dispatcher.compute_answer(&query, QuerySource::Relay).await;
             let outcome = serve_query(dispatcher, &request, &shares, compute_answer).await;
             let answer = outcome.map_err(|_| LinkRefusal::Invalid)??;
             dispatcher.record_answer(received_at, Instant::now());
             Ok::<_, LinkRefusal>(answer)
         }));
-        let mut padded_answers = answers.await?.concat();
+        // A lone answer is padded in the scan's own buffer.
+        let mut answers = answers.await?.into_iter();
+        let mut padded_answers = Vec::from(answers.next().unwrap_or_default());
+        answers.for_each(|answer| padded_answers.extend_from_slice(&answer));
         let nonce = padder.pad_answers(padded_answers.chunks_mut(answer_bytes), &mut UnwrapErr(SysRng));
         Ok((nonce, padded_answers))
     }

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use tpir_protocol::feed::Shard;
 use tpir_protocol::relay_link::{LinkReply, ReplicaStatus};
 use tpir_protocol::sealing::AnnouncedKey;
 
@@ -39,6 +40,7 @@ impl StatusSender {
         let status = ReplicaStatus {
             range: status.range,
             is_draining: status.is_draining,
+            is_sharded: dispatcher.shard != Shard::WHOLE,
             suspects: dispatcher.fallback_monitor.lock().list_suspects(Instant::now()),
             key_ids: keys.list_key_ids(),
             addresses,

@@ -182,8 +182,18 @@ impl LinkState {
                 entry.remove();
             }
         }
-        if matches!(event, QueryEvent::Answer { .. }) && !query.context.is_full {
-            self.latencies[query.context.matrix].record_sample(query.sent_at.elapsed());
+        let (order, latency) =
+            (&mut self.queue_orders[query.context.matrix], &mut self.latencies[query.context.matrix]);
+        order.remove_query(id);
+        if matches!(event, QueryEvent::Answer { .. }) {
+            order.record_answer(query.sent_at, latency.get_mean());
+            while let Some(id) = order.pop_overtaken_query() {
+                let overtaken = &self.pending_queries[&id];
+                _ = overtaken.events.send((overtaken.tag, QueryEvent::Overtaken));
+            }
+            if !query.context.is_full {
+                latency.record_sample(query.sent_at.elapsed());
+            }
         }
         // The receiver is gone if another replica has answered first, or if the reader has left.
         _ = query.events.send((query.tag, event));

@@ -1,6 +1,7 @@
 //! One scan server as the relay sees it: its status, its credit, and the requests that await its replies.
 
 mod connection;
+mod queue_order;
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -15,16 +16,21 @@ use tpir_protocol::encode;
 use tpir_protocol::lookup::{MetadataReply, MetadataRequest};
 use tpir_protocol::relay_link::{LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
 use tpir_protocol::sealing::{AnnouncedKey, PadNonce, QueryContext, SealedQuery};
+use tpir_server_runtime::LoadController;
 use tpir_table::{MatrixId, PerMatrix};
 use tpir_transport::ClientId;
 
+use self::queue_order::QueueOrder;
 use crate::avoidance::Avoidance;
 use crate::latency::LatencyEstimate;
+use crate::replica_choice::ReplicaLoad;
 
 /// A replica is silent after this many heartbeat intervals without a frame, which is 100 ms.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 4;
 /// A replica that has left a query unanswered is avoided for this long. Each repetition doubles it.
 const AVOIDANCE_DURATIONS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(32);
+/// The delay of fewer queries counts in proportion, because shedding would not shorten it.
+const MIN_QUEUED_QUERY_COUNT: usize = 32;
 
 /// What a link tells the sender of a query, with the sender's tag.
 pub(crate) type QueryEventSender = mpsc::UnboundedSender<(usize, QueryEvent)>;
@@ -39,6 +45,8 @@ pub(crate) enum QueryEvent {
     Lost,
     /// The replica has missed its heartbeats. A reply may still follow.
     Silent,
+    /// The replica has answered a later query. A reply may still follow.
+    Overtaken,
 }
 
 pub(crate) struct Link {
@@ -58,7 +66,7 @@ pub(crate) struct LinkState {
     pub announced_key: Option<AnnouncedKey>,
     pub latencies: PerMatrix<LatencyEstimate>,
     /// See [`tpir_protocol::relay_link::LinkReply::Heartbeat`].
-    pub backlog_percent: u8,
+    backlog_percent: u8,
     credit: u32,
     pending_share_count: u32,
     /// The part of `pending_share_count` that each public client holds. No entry is zero.
@@ -68,6 +76,7 @@ pub(crate) struct LinkState {
     requests: mpsc::Sender<Bytes>,
     last_request_id: RequestId,
     pending_queries: HashMap<RequestId, PendingQuery>,
+    queue_orders: PerMatrix<QueueOrder>,
     pending_metadata: HashMap<RequestId, oneshot::Sender<MetadataReply>>,
 }
 
@@ -128,6 +137,7 @@ impl Link {
         state
             .pending_queries
             .insert(id, PendingQuery { sent_at: now, context, client, stall, events: events.clone(), tag });
+        state.queue_orders[context.matrix].add_query(id, now);
         // A full query takes about twice the work of a mask.
         Some(state.latencies[context.matrix].compute_resend_timeout() * (1 + u32::from(context.is_full)))
     }
@@ -179,6 +189,7 @@ impl LinkState {
             requests,
             last_request_id: 0,
             pending_queries: HashMap::new(),
+            queue_orders: PerMatrix::default(),
             pending_metadata: HashMap::new(),
         }
     }
@@ -208,7 +219,25 @@ impl LinkState {
         Some(self.status.range.as_ref()?.oldest_version..=self.get_newest_version()?)
     }
 
-    pub fn get_mean_latency(&self, matrix: MatrixId) -> Duration {
-        self.latencies[matrix].get_mean()
+    pub fn describe_load(&self, matrix: MatrixId) -> ReplicaLoad {
+        let (latency, backlog_percent) = (self.latencies[matrix].get_mean(), self.backlog_percent);
+        ReplicaLoad { latency, backlog_percent, is_sharded: self.status.is_sharded }
+    }
+
+    /// Returns whether an answer that is still to come will show if the query that was sent at `sent_at` has stalled.
+    pub fn can_detect_stall(&self, matrix: MatrixId, sent_at: Instant) -> bool {
+        self.queue_orders[matrix].has_later_query(sent_at)
+    }
+
+    /// Returns the backlog that the replica reports or the one that its queries show, whichever is larger. Only the second
+    /// includes a full network, and a server whose threads get no CPU time.
+    pub fn estimate_backlog_percent(&self, now: Instant) -> u8 {
+        let delays = MatrixId::ALL.map(|matrix| {
+            let (age, query_count) = self.queue_orders[matrix].measure_queue(now);
+            let weight = query_count.min(MIN_QUEUED_QUERY_COUNT) as f64 / MIN_QUEUED_QUERY_COUNT as f64;
+            age.saturating_sub(self.latencies[matrix].get_min()).mul_f64(weight)
+        });
+        let fraction = delays.into_iter().max().unwrap_or_default().div_duration_f64(LoadController::DEFAULT_MAX_DELAY);
+        self.backlog_percent.max((100.0 * fraction) as u8)
     }
 }

@@ -12,6 +12,9 @@ use tpir_table::SignedManifest;
 use crate::link::Link;
 use crate::operators::Operators;
 
+/// Replicas report a version at different moments. Offering the newest at once would send queries to those that are otherwise idle.
+const MAX_VERSION_LAG: u64 = 2;
+
 pub(super) struct Claims([Option<Claim>; OPERATOR_COUNT]);
 
 pub(super) struct Claim {
@@ -42,13 +45,10 @@ impl Claims {
                 suspects: state.status.suspects,
             })
         };
-        let rank_claim = |claim: &Claim| {
-            (claim.is_silent, claim.is_undesirable, claim.is_feed_stalled, Reverse(*claim.versions.end()))
-        };
         let mut claims = [const { None }; OPERATOR_COUNT];
         for id in OperatorSet::ALL.filter(has_key).iter() {
             let links = operators.get_operator(id).links.load();
-            claims[id.index()] = links.iter().filter_map(|link| read_claim(id, link)).min_by_key(rank_claim);
+            claims[id.index()] = select_claim(links.iter().filter_map(|link| read_claim(id, link)).collect());
         }
         Self(claims)
     }
@@ -95,4 +95,13 @@ impl Claims {
     fn list_operators(&self, predicate: impl Fn(&Claim) -> bool) -> OperatorSet {
         OperatorSet::ALL.filter(|id| self.get_claim(id).is_some_and(&predicate))
     }
+}
+
+/// Returns the claim of the first replica among the healthiest that is about as new as any of them.
+fn select_claim(mut claims: Vec<Claim>) -> Option<Claim> {
+    let rank_health = |claim: &Claim| (claim.is_silent, claim.is_undesirable, claim.is_feed_stalled);
+    let (best_health, Reverse(newest_version)) =
+        claims.iter().map(|claim| (rank_health(claim), Reverse(*claim.versions.end()))).min()?;
+    claims.retain(|claim| rank_health(claim) == best_health);
+    claims.into_iter().find(|claim| newest_version - claim.versions.end() <= MAX_VERSION_LAG)
 }

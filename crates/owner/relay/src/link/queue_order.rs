@@ -1,0 +1,92 @@
+//! Finds the queries whose replies are late, from the order of a replica's answers. It reads no clock.
+//!
+//! Every query takes one pass over its matrix, so a replica answers in order however slow it is. A query that a later one has
+//! overtaken is therefore stalled, whereas a timeout cannot tell that from a slow pass. TCP's RACK (RFC 8985) works alike.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tpir_protocol::relay_link::RequestId;
+
+/// The stripes of a pass end at slightly different times.
+const MIN_REORDERING_WINDOW: Duration = Duration::from_millis(3);
+/// Each answer shrinks the observed reordering by one part in this many.
+const DECAY_DIVISOR: u32 = 512;
+
+/// The queries for one matrix on one link.
+#[derive(Default)]
+pub(super) struct QueueOrder {
+    /// Those that have neither had a reply nor been overtaken, oldest first, each with the time at which it was sent.
+    queries: VecDeque<(RequestId, Instant)>,
+    /// When the latest of the answered queries was sent.
+    latest_sent_at: Option<Instant>,
+    /// How far answers have recently been out of order, for example because their shards came from different replicas.
+    reordering: Duration,
+}
+
+impl QueueOrder {
+    /// `id` exceeds every earlier one.
+    pub fn add_query(&mut self, id: RequestId, sent_at: Instant) {
+        self.queries.push_back((id, sent_at));
+    }
+
+    pub fn remove_query(&mut self, id: RequestId) {
+        _ = self.queries.binary_search_by_key(&id, |&(id, _)| id).map(|index| self.queries.remove(index));
+    }
+
+    /// Records an answer to a query that was sent at `sent_at`. If it is out of order by more than `mean_latency`, it has
+    /// stalled, and waiting for the like would take longer than a resend.
+    pub fn record_answer(&mut self, sent_at: Instant, mean_latency: Duration) {
+        self.latest_sent_at = self.latest_sent_at.max(Some(sent_at));
+        let reordering = self.latest_sent_at.map(|latest| latest - sent_at).filter(|&time| time <= mean_latency);
+        self.reordering = (self.reordering - self.reordering / DECAY_DIVISOR).max(reordering.unwrap_or_default());
+    }
+
+    /// Removes and returns a query whose answer should have preceded those that have arrived.
+    pub fn pop_overtaken_query(&mut self) -> Option<RequestId> {
+        let (window, latest_sent_at) = (self.compute_window(), self.latest_sent_at?);
+        self.queries.pop_front_if(|&mut (_, sent_at)| sent_at + window < latest_sent_at).map(|(id, _)| id)
+    }
+
+    /// Returns whether the answer to some query would overtake the one that was sent at `sent_at`.
+    pub fn has_later_query(&self, sent_at: Instant) -> bool {
+        self.queries.back().is_some_and(|&(_, later_sent_at)| sent_at + self.compute_window() < later_sent_at)
+    }
+
+    /// Returns the age of the oldest query, and the number of queries.
+    pub fn measure_queue(&self, now: Instant) -> (Duration, usize) {
+        (self.queries.front().map_or(Duration::ZERO, |&(_, sent_at)| now - sent_at), self.queries.len())
+    }
+
+    fn compute_window(&self) -> Duration {
+        MIN_REORDERING_WINDOW + self.reordering
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends query `id` at `id` ms, for each of 0 to 199. Returns the queries that `answered_ids` overtake.
+    fn list_overtaken_queries(answered_ids: impl IntoIterator<Item = RequestId>) -> Vec<RequestId> {
+        let (start, mut order, mut overtaken_ids) = (Instant::now(), QueueOrder::default(), Vec::new());
+        (0..200).for_each(|id| order.add_query(id, start + Duration::from_millis(id)));
+        for id in answered_ids {
+            order.remove_query(id);
+            order.record_answer(start + Duration::from_millis(id), Duration::from_millis(50));
+            overtaken_ids.extend(std::iter::from_fn(|| order.pop_overtaken_query()));
+        }
+        overtaken_ids
+    }
+
+    #[test]
+    fn a_query_is_overtaken_only_beyond_the_reordering_that_the_link_has_shown() {
+        assert_eq!(list_overtaken_queries([3, 2, 1, 0, 4]), []);
+        assert_eq!(list_overtaken_queries(1..5), [0]);
+        // The first reordering by 10 ms causes a resend, and the second does not.
+        assert_eq!(list_overtaken_queries((1..=10).chain([0]).chain(12..=21).chain([11])), [0]);
+        // A stalled answer does not widen the window.
+        assert_eq!(list_overtaken_queries((1..100).chain([0]).chain(101..105)), [0, 100]);
+    }
+}
