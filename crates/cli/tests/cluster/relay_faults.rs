@@ -100,6 +100,21 @@ fn two_operators_may_pause_or_die() {
 }
 
 #[test]
+fn relays_send_a_light_load_to_the_same_replica_of_each_operator() {
+    let fixture = start_relayed_cluster("--synthetic 500x200 --replicas 2");
+    let count_answers = |replica_index| -> f64 {
+        let servers = (1..=7).map(|id| fixture.find_process(&format!("scan-{id}-r{replica_index}-s0")));
+        servers.map(|server| sum_metric(&server, "tpir_scan_relayed_queries_total", "answered")).sum()
+    };
+    // While the host is slow, so are the first replicas, and the others then take part.
+    wait_until("the first replicas answer nine in ten of a run's queries", || {
+        let initial_counts = [0, 1].map(count_answers);
+        run_relayed_bench(&fixture, "");
+        count_answers(0) - initial_counts[0] > 9.0 * (count_answers(1) - initial_counts[1])
+    });
+}
+
+#[test]
 fn one_replica_of_every_operator_may_pause() {
     let fixture = start_relayed_cluster("--synthetic 500x200 --replicas 2");
     let replicas = Vec::from_iter((1..=7).map(|id| fixture.find_process(&format!("scan-{id}-r0-s0"))));

@@ -290,7 +290,7 @@ fn a_backlog_at_three_operators_makes_the_relay_refuse_new_readers_and_one_at_tw
             let result =
                 cluster.runtime.block_on(cluster.send_query(encoder.encode_query(&QUORUM, results.len() as u64)));
             results.push(result);
-            // A relay whose own threads are late resets a connection instead of refusing its request.
+            // A relay that its own work saturates resets a connection instead of refusing its request.
             let is_reset = (result, expected_result) == (QueryResult::ConnectionFailed, QueryResult::Status429);
             count = if result == expected_result {
                 count + 1

@@ -14,11 +14,18 @@ const OPERATOR_DIVISOR: u32 = 8;
 
 /// The memory of the queries in progress, in KiB.
 pub(crate) struct QueryMemory {
+    total: MemoryPool,
+    operators: [MemoryPool; OPERATOR_COUNT],
+}
+
+struct MemoryPool {
     max_kib: u32,
     used_kib: AtomicU32,
     client_kib: ClientTable<AtomicU32>,
-    operator_kib: [AtomicU32; OPERATOR_COUNT],
 }
+
+/// Returns its memory to a pool when it is dropped.
+pub(crate) type MemoryReservation<'a> = [Option<CounterReservation<'a>>; 2];
 
 /// Subtracts its amount from a counter when it is dropped.
 pub(crate) struct CounterReservation<'a> {
@@ -42,21 +49,36 @@ impl Drop for CounterReservation<'_> {
 
 impl QueryMemory {
     pub fn new(max_mib: NonZeroU32) -> Self {
-        let (used_kib, client_kib, operator_kib) = Default::default();
-        Self { max_kib: max_mib.get().saturating_mul(1024), used_kib, client_kib, operator_kib }
+        let max_kib = max_mib.get().saturating_mul(1024);
+        let operators = std::array::from_fn(|_| MemoryPool::new(max_kib / OPERATOR_DIVISOR));
+        Self { total: MemoryPool::new(max_kib), operators }
     }
 
     /// Counts a request that waits for `operator` alone, as those of a full query do. The relay cannot tell whether the reader
     /// needs that answer, so it waits long, and two operators that never answer could otherwise fill the memory.
-    pub fn reserve_for_operator(&self, operator: OperatorId, byte_count: usize) -> Option<CounterReservation<'_>> {
-        let max_kib = self.max_kib / OPERATOR_DIVISOR;
-        let kib = byte_count.div_ceil(1024).min(max_kib as usize) as u32;
-        CounterReservation::reserve_amount(&self.operator_kib[operator.index()], kib, max_kib)
+    pub fn reserve_for_operator(
+        &self,
+        operator: OperatorId,
+        client: ClientId,
+        byte_count: usize,
+    ) -> Option<MemoryReservation<'_>> {
+        let pool = &self.operators[operator.index()];
+        pool.reserve_bytes(client, byte_count.min(pool.max_kib as usize * 1024))
+    }
+
+    pub fn reserve_bytes(&self, client: ClientId, byte_count: usize) -> Option<MemoryReservation<'_>> {
+        self.total.reserve_bytes(client, byte_count)
+    }
+}
+
+impl MemoryPool {
+    fn new(max_kib: u32) -> Self {
+        Self { max_kib, used_kib: AtomicU32::default(), client_kib: ClientTable::default() }
     }
 
     /// A public client gets more memory only while it holds no more than would stay free. One client can thus take about
     /// half, two a third each, and so on.
-    pub fn reserve_bytes(&self, client: ClientId, byte_count: usize) -> Option<[Option<CounterReservation<'_>>; 2]> {
+    fn reserve_bytes(&self, client: ClientId, byte_count: usize) -> Option<MemoryReservation<'_>> {
         let kib = u32::try_from(byte_count.div_ceil(1024)).ok()?;
         let client_reservation = if client.is_public() {
             let free_kib = self.max_kib - self.used_kib.load(Relaxed);
@@ -92,5 +114,15 @@ mod tests {
         assert_eq!(reservations.each_ref().map(Vec::len), [512, 256, 256, 0]);
         drop(reservations);
         assert_eq!(fill_memory("192.0.2.1").len(), 512);
+    }
+
+    #[test]
+    fn one_client_leaves_part_of_an_operators_memory_for_the_next() {
+        let (memory, operator) = (QueryMemory::new(NonZeroU32::MIN), OperatorId::new(1).unwrap());
+        let reservations = ["192.0.2.1", "192.0.2.2"].map(|address| {
+            let client = ClientId::identify_connection(address.parse().unwrap());
+            Vec::from_iter(std::iter::from_fn(|| memory.reserve_for_operator(operator, client, 1000)))
+        });
+        assert_eq!(reservations.each_ref().map(Vec::len), [64, 32]);
     }
 }

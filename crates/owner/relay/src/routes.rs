@@ -71,7 +71,8 @@ async fn handle_query(
     // The sum and its encoding are in memory together.
     let memory_bytes = body.len() + 2 * query.answer_bytes as usize;
     let lone_member = (query.members.len() == 1).then(|| query.members[0].0);
-    let operator_permit = lone_member.map(|member| relay.query_memory.reserve_for_operator(member, memory_bytes));
+    let operator_permit =
+        lone_member.map(|member| relay.query_memory.reserve_for_operator(member, client, memory_bytes));
     let result = if !relay.admission.admit_query(gate_fraction, received_at) {
         None
     } else if !has_known_geometry(&relay, &query) {

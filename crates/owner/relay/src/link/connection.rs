@@ -208,7 +208,39 @@ mod tests {
     use tpir_transport::ClientId;
 
     use super::*;
-    use crate::link::OutgoingQuery;
+    use crate::link::{OutgoingQuery, QueryEventSender};
+
+    fn create_query(client: Option<ClientId>, events: &QueryEventSender, tag: usize) -> OutgoingQuery<'_> {
+        let context = QueryContext {
+            version: 1,
+            manifest_hash: [0; 32],
+            matrix: MatrixId::Records,
+            is_full: false,
+            share_count: 1,
+        };
+        let sealed = SealedQuery { key_id: [0; 32], ciphertext: &[] };
+        OutgoingQuery { context, sealed, client, is_resend: false, stall: None, events, tag }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn old_queries_are_a_backlog_until_an_answer_overtakes_them() {
+        let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(1 << 20)));
+        let ((requests, _frames), (events, mut received_events)) = (mpsc::channel(1000), mpsc::unbounded_channel());
+        link.open_link(&requests);
+        let get_backlog = || link.lock_state().unwrap().estimate_backlog_percent(Instant::now());
+        let send_query = |tag| link.send_query(create_query(None, &events, tag), Instant::now()).unwrap();
+        (0..8).for_each(|tag| _ = send_query(tag));
+        // The first 50 ms count as the link's own latency.
+        tokio::time::advance(Duration::from_millis(450)).await;
+        assert_eq!(get_backlog(), 25);
+        (8..40).for_each(|tag| _ = send_query(tag));
+        assert_eq!(get_backlog(), 100);
+
+        link.lock_state().unwrap().finish_query(9, QueryEvent::Answer { nonce: [0; 16], padded_answers: Bytes::new() });
+        let events = std::iter::from_fn(|| received_events.try_recv().ok());
+        let overtaken_tags = events.filter_map(|(tag, event)| matches!(event, QueryEvent::Overtaken).then_some(tag));
+        assert_eq!((Vec::from_iter(overtaken_tags), get_backlog()), (Vec::from_iter(0..8), 0));
+    }
 
     #[test]
     fn a_replica_stays_avoided_after_it_reconnects() {
@@ -227,19 +259,11 @@ mod tests {
         let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(1 << 20)));
         let (requests, _frames) = mpsc::channel(1000);
         *link.state.lock() = Some(LinkState { credit: 64, ..LinkState::new(requests) });
-        let context = QueryContext {
-            version: 1,
-            manifest_hash: [0; 32],
-            matrix: MatrixId::Records,
-            is_full: false,
-            share_count: 1,
-        };
         let fill_credit = |name: Option<&str>| {
             let (client, events) = (name.map(ClientId::from_name), &mpsc::unbounded_channel().0);
-            let sealed = SealedQuery { key_id: [0; 32], ciphertext: &[] };
             let send_query = || {
                 link.lock_state()?.has_credit(1, client).then_some(())?;
-                let query = OutgoingQuery { context, sealed, client, is_resend: false, stall: None, events, tag: 0 };
+                let query = create_query(client, events, 0);
                 link.send_query(query, Instant::now())
             };
             std::iter::from_fn(send_query).count()

@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn a_query_is_overtaken_only_beyond_the_reordering_that_the_link_has_shown() {
-        assert_eq!(list_overtaken_queries([3, 2, 1, 0, 4]), []);
+        assert!(list_overtaken_queries([3, 2, 1, 0, 4]).is_empty());
         assert_eq!(list_overtaken_queries(1..5), [0]);
         // The first reordering by 10 ms causes a resend, and the second does not.
         assert_eq!(list_overtaken_queries((1..=10).chain([0]).chain(12..=21).chain([11])), [0]);
