@@ -24,3 +24,15 @@ pub fn set_purge_delay(delay_ms: c_long) {
         unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_ms) };
     }
 }
+
+/// Makes the C library keep freed memory too, which zstd and AWS-LC allocate. Otherwise each new reader's dictionary is
+/// returned to the operating system and faulted in again; see `journal/relay-cpu.md`.
+#[allow(unsafe_code)]
+pub fn disable_malloc_trimming() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes no pointer, and these values are within its limits.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 30);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+    }
+}

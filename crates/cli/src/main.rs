@@ -134,6 +134,7 @@ fn main() -> ExitCode {
     match command {
         Command::Scan(_) | Command::Relay(_) | Command::Bench(_) | Command::BenchControl(_) => {
             allocator::set_purge_delay(allocator::NEVER_PURGE);
+            allocator::disable_malloc_trimming();
             runtime::reserve_file_descriptors();
         }
         Command::Mirror(_) | Command::Publisher(_) => allocator::set_purge_delay(allocator::NODE_PURGE_DELAY_MS),
