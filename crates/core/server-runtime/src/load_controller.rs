@@ -36,6 +36,8 @@ const FRACTION_MEMORY: Duration = Duration::from_secs(2);
 /// Other operators may admit a little less.
 const UNSHED_RANK_MARGIN: f64 = 0.85;
 const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
+/// An offered rate above this multiple of the recent peak is a surge, which gets no grace period.
+const SURGE_FACTOR: f64 = 1.25;
 const MIN_FRACTION: f64 = 1.0 / 256.0;
 /// One tick lowers the fraction by at most this factor.
 const MAX_DECREASE: f64 = 0.8;
@@ -53,6 +55,9 @@ const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 
 pub struct LoadController {
     max_delay: Duration,
+    grace_period: Duration,
+    /// How long `delay` has exceeded the delay from which the server sheds.
+    excess_duration: Duration,
     tick_started_at: Instant,
     current_tick: Tick,
     /// Newest first.
@@ -115,6 +120,8 @@ impl LoadController {
     pub fn new(max_delay: Duration, now: Instant) -> Self {
         Self {
             max_delay,
+            grace_period: Duration::ZERO,
+            excess_duration: Duration::ZERO,
             tick_started_at: now,
             current_tick: Tick::default(),
             ticks: VecDeque::new(),
@@ -129,6 +136,12 @@ impl LoadController {
             thread_delay: Duration::ZERO,
             network_delay: Duration::ZERO,
         }
+    }
+
+    /// Makes the controller wait for `grace_period` before it sheds a rate that it has recently served. Such a delay comes from
+    /// a pause or a failover, and usually drains by itself.
+    pub fn set_grace_period(&mut self, grace_period: Duration) {
+        self.grace_period = grace_period;
     }
 
     /// Records the arrival of a query that would wait for `delay`.
@@ -252,7 +265,8 @@ impl LoadController {
         let tick_count = now.saturating_duration_since(self.tick_started_at).div_duration_f64(TICK_DURATION) as usize;
         if tick_count > 2 * RATE_TICK_COUNT {
             // The server was idle or paused.
-            return *self = Self { peak_rate: self.peak_rate, ..Self::new(self.max_delay, now) };
+            let (peak_rate, grace_period) = (self.peak_rate, self.grace_period);
+            return *self = Self { peak_rate, grace_period, ..Self::new(self.max_delay, now) };
         }
         for _ in 0..tick_count {
             self.tick_started_at += TICK_DURATION;
@@ -294,7 +308,11 @@ impl LoadController {
         };
         self.peak_rate = unshed_rate.max(self.peak_rate / TICK_DURATION.div_duration_f64(PEAK_RATE_MEMORY).exp());
 
-        let is_overloaded = self.delay > start_delay;
+        let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
+        self.excess_duration =
+            if self.delay > start_delay { self.excess_duration + TICK_DURATION } else { Duration::ZERO };
+        let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate;
+        let is_overloaded = self.excess_duration > if is_surge { Duration::ZERO } else { self.grace_period };
         if let Some(mut capacity) = self.capacity.take().or(is_overloaded.then(|| Capacity::new(answer_rate))) {
             let target_fraction = MAX_TARGET_DELAY_FRACTION * self.admitted_fraction.sqrt();
             let target_delay = self.max_delay.mul_f64(target_fraction.max(MIN_TARGET_DELAY_FRACTION));
@@ -302,7 +320,6 @@ impl LoadController {
             let drain_time = self.compute_drain_time(capacity.age);
             capacity.record_tick(answer_rate, self.peak_rate, headroom, drain_time);
             let correction = (headroom * target_delay.div_duration_f64(drain_time)).exp();
-            let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
             let fraction = if offered_rate > 0.0 { correction * capacity.answers_per_tick / offered_rate } else { 1.0 };
             // Shedding that has ended resumes only at half the target delay.
             let fraction = if !capacity.idle_time.is_zero() && headroom > 0.5 { 1.0 } else { fraction };

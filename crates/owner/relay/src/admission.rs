@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
@@ -16,6 +16,8 @@ use crate::operators::Operators;
 
 /// An operator counts as overloaded from this backlog, at which its own controller starts to shed direct lookups.
 const OVERLOAD_PERCENT: u8 = 60;
+/// Outlasts the backlog after a failover, or after a pause of a host. The operators' credit bounds the queues meanwhile.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Each operator's backlog, in order of id. `None` for one that is down.
 type Backlogs = [Option<u8>; OPERATOR_COUNT];
@@ -28,6 +30,7 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(operators: Arc<Operators>, controller: Arc<Mutex<LoadController>>) -> Arc<Self> {
+        controller.lock().set_grace_period(GRACE_PERIOD);
         Arc::new(Self { operators, controller, backlog_percent: 0.into() })
     }
 

@@ -209,6 +209,28 @@ fn long_run_queue_causes_shedding_but_one_pause_does_not() {
 }
 
 #[test]
+fn a_grace_period_covers_a_brief_delay_at_a_served_rate_but_no_surge_or_lasting_delay() {
+    for (load, delay_duration_ms, expects_shedding) in [(1, 700, false), (1, 1500, true), (3, 700, true)] {
+        let mut now = Instant::now();
+        let mut controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
+        controller.set_grace_period(Duration::from_secs(1));
+        let mut run_load = |connections_per_ms, delay_ms, duration_ms| {
+            let fractions = (0..duration_ms).map(|_| {
+                now += Duration::from_millis(1);
+                (0..connections_per_ms).for_each(|_| _ = controller.admit_connection(SystemTime::UNIX_EPOCH, now));
+                controller.record_query(0, GateFraction(Some(1.0)), Duration::from_millis(delay_ms), now);
+                controller.record_answer(now);
+                controller.get_admitted_fraction(now)
+            });
+            fractions.fold(1.0, f64::min)
+        };
+        run_load(1, 0, 3000);
+        let min_fraction = run_load(load, 500, delay_duration_ms).min(run_load(1, 0, 1000));
+        assert_eq!(min_fraction < 1.0, expects_shedding, "load {load} for {delay_duration_ms} ms");
+    }
+}
+
+#[test]
 fn hard_limit_sheds_the_lowest_priorities_as_the_delay_or_the_load_grows() {
     let controller = LoadController::new(Duration::from_millis(400), Instant::now());
     for (delay_ms, load, expected) in [(0, 0.0, 0), (400, 1.0, 0), (800, 0.0, 192), (0, 2.0, 192), (1600, 2.0, 240)] {
