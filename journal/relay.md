@@ -78,11 +78,4 @@ A reviewer who had not written the code found no leak and no wrong answer, and e
 - That status 404 could say that a relay lacks a part. Native clients replace a connection after a 404, because it suggests the wrong
   server, so the reply is 410.
 
-## Not yet tried
-
-- Reporting the measured age of queries as the backlog, since the estimate misses a scan that gets no CPU time.
-- Fewer resends. On a busy host 29% of the lookups had one, where the stalls explain 10%.
-- The KEM from aws-lc in servers. The `hpke` crate opens a query in about 138 µs on a loaded host.
-- Checkpoints that every relay chooses alike, so that a browser's cached directory is valid at any of them.
-- Resending when a later query on the same link has been answered, instead of after a timeout.
-- Fewer copies of an answer, and one runtime for each core.
+The tuning is in [relay-cpu.md](relay-cpu.md) and [relay-routing.md](relay-routing.md).

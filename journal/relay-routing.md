@@ -1,0 +1,59 @@
+# Resends, replicas and shedding at the relay
+
+The figures are single runs of 6 s on 1M x 1 KB of text with GFNI, new browsers and stalls, on a host that also ran builds. Each
+switch was measured by itself, in one binary.
+
+## Resends
+
+Stalls explain 0.10 resends for each lookup. The timer, at the mean latency plus four deviations, caused 0.28 to 0.44. When it had used
+up the budget, real stalls waited 300 ms and failed the attempt.
+
+| At 4,500 lookups a second | Resends for each lookup | Failed attempts | p99 ms |
+|---|---|---|---|
+| Resend when a later query is answered, with a fixed window and a task for each query at the server | 0.53 | 82 | 502 |
+| The same with one I/O thread | 0.10 | 0 | 234 |
+| One task for each link, and the timer alone | 0.28 | 71 | 342 |
+| One task for each link, and a window that follows the observed reordering (chosen) | 0.10 | 0 | 300 |
+
+The last two rows are from a later, busier minute. We had assumed that a server answers in order. Its scan does, but a preempted thread
+held its tasks for many milliseconds. One task for each link limits a link to about 10,000 queries a second, by calculation.
+
+## Replicas
+
+With four replicas for each operator on one host, every replica read its whole matrix for a quarter of the queries.
+
+| 28 scan servers, 4,500 offered, two runs each | Scan ms for each lookup | Served | p99 ms |
+|---|---|---|---|
+| Any replica, weighted by latency | 2.17, 2.08 | 4,094, 4,044 | Refusals |
+| The first replicas that the backlog needs (chosen) | 0.82, 0.77 | All but 10; all | 387, 388 |
+| Seven scan servers, for comparison | 0.80 | All | 300 |
+
+Three other things woke idle replicas, and were changed with it: a resend preferred another replica, the view offered a version as soon as
+any replica had it, and a server forwarded relayed queries to its siblings. `cluster up` also divided the cores by the number of replicas,
+which stretched the one busy replica's pass from 37 to 74 ms.
+
+We did not concentrate on five of the seven operators. It would save up to two sevenths of the fixed cost, but each of the five would need 40% more cores.
+
+## Shedding
+
+On twelve cores, whose capacity was about 4,200 a second, with 4,500 offered:
+
+| Variant | Served | Direct queries for each lookup |
+|---|---|---|
+| Resets only when the relay's own work saturates it, and the age of queries as backlog (chosen) | 4,254 | 0.01 |
+| Resets whenever the relay's threads are late | 3,020 | 0.73 |
+| Without the age of queries | 3,423 | 0.19 |
+| Neither change | 4,205 | 0.02 |
+
+The last row shows that this noise exceeds the effect, so the table proves no gain. We kept both by argument. A reset cannot return cores
+that another process takes, and only the age shows a full network or a server that gets no CPU time.
+
+With the operators, the relays and the generator on separate cores, a step from 50 to 4,500 a second against a peak of about 1,800 served
+438 and 780 lookups in its first two seconds, and then 1,856 to 2,267. From the second second, refusals took at most 74 ms at p99. The first
+second after the surge had 72 refusals, and the next none.
+
+At 9,000 offered on twelve shared cores, the generator itself fell seconds behind. Its readers then timed out at the relays, went direct and
+exhausted its sockets. Real readers do not share a CPU, so we did not change the client for this.
+
+Brief stalls of the busy host also started the shedding, and refused hundreds of lookups at a rate that had just been served. The relay
+now waits a second before it sheds such a rate.
