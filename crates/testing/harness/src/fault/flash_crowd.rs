@@ -1,4 +1,4 @@
-//! An overload of the scan servers. They share one core meanwhile, so that the generator's cores can exceed their capacity.
+//! An overload of the scan servers and relays. They share one core meanwhile, so that the generator's cores can exceed their capacity.
 
 use std::fs;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub async fn send_flash_crowd(cluster: &TestCluster, duration: Duration, seed: u
     let (all_cores, mut one_core) = (sched_getaffinity(None)?, CpuSet::new());
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| all_cores.is_set(core)));
     one_core.set(cores[seed as usize % cores.len()]);
-    pin_scan_servers(cluster, &one_core)?;
+    pin_servers(cluster, &one_core)?;
     let (mut lookups, mut arrivals) = (JoinSet::new(), interval(ARRIVAL_INTERVAL));
     let permits = Arc::new(Semaphore::new(MAX_READER_COUNT));
     let ends_at = arrivals.tick().await + duration;
@@ -44,7 +44,7 @@ pub async fn send_flash_crowd(cluster: &TestCluster, duration: Duration, seed: u
             result.map(|outcome| (outcome.record().is_some(), is_during_overload))
         });
     }
-    pin_scan_servers(cluster, &all_cores)?;
+    pin_servers(cluster, &all_cores)?;
 
     let results = lookups.join_all().await;
     let refused_count = results.iter().filter(|result| result.is_err()).count();
@@ -63,8 +63,8 @@ pub async fn send_flash_crowd(cluster: &TestCluster, duration: Duration, seed: u
     Ok(())
 }
 
-fn pin_scan_servers(cluster: &TestCluster, cores: &CpuSet) -> Result<()> {
-    for node in cluster.nodes.iter().filter(|node| node.layout.role == Role::Scan) {
+fn pin_servers(cluster: &TestCluster, cores: &CpuSet) -> Result<()> {
+    for node in cluster.nodes.iter().filter(|node| matches!(node.layout.role, Role::Scan | Role::Relay)) {
         for entry in fs::read_dir(format!("/proc/{}/task", node.get_pid()?.as_raw_pid()))? {
             let thread_id =
                 Pid::from_raw(entry?.file_name().to_string_lossy().parse()?).context("a thread has id 0")?;
