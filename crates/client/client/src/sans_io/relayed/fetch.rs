@@ -23,7 +23,8 @@ const MAX_RELAY_COUNT: u32 = 3;
 /// Without the direct path it is refused after this many, counting each return to a relay that has failed.
 const MAX_RELAY_COUNT_WITHOUT_FALLBACK: u32 = 6;
 const RESTORATION_DELAY: Duration = Duration::from_millis(100);
-/// A pinned group that has restarted more often goes direct, since a relay can offer it expired versions for ever.
+/// A relay that makes a pinned group restart this often has failed, since it can offer expired versions for ever. After more
+/// restarts than this at all relays together, the group goes direct.
 const MAX_RENEWAL_COUNT: u32 = 4;
 /// A relay is silent if a query gets no byte for this long. That outlasts a pause of the only possible quorum.
 const MIN_QUERY_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -48,6 +49,8 @@ pub(in crate::sans_io) struct RelayedFetch {
     relay: Option<(usize, RelayProgress)>,
     /// The number of times that the operation has turned to a relay.
     relay_count: u32,
+    /// The number of restarts that the relay in use has caused.
+    expiry_count: u32,
     attempt: Option<RelayedAttempt>,
     /// The operation's own outstanding downloads, whose events will wake it.
     download_count: usize,
@@ -57,6 +60,8 @@ pub(in crate::sans_io) struct RelayedFetch {
 #[derive(Default)]
 struct RelayProgress {
     retries: Retries,
+    /// When the operation began to wait for the current rows from this relay.
+    started_at: Option<Duration>,
     /// A view that arrived earlier is too old. `None` until the current round first needs a view.
     min_view_time: Option<Duration>,
     /// Since when the relay's views have offered nothing usable, and when the next one is due.
@@ -85,6 +90,7 @@ impl RelayedFetch {
             is_direct: false,
             relay: None,
             relay_count: 0,
+            expiry_count: 0,
             attempt: None,
             download_count: 0,
             restores_relay_at: None,
@@ -120,12 +126,13 @@ impl RelayedFetch {
     pub fn poll(&mut self, lookups: &mut [&mut Lookup], now: Duration) -> RelayedStep {
         let requirements = lookups[0].describe_requirements(now);
         let allows_direct_path = self.session.lock().get_relays().allows_direct_path;
-        let deadline =
-            allows_direct_path.then(|| requirements.started_at + requirements.timeout / RELAY_TIMEOUT_DIVISOR);
+        let deadline = self.compute_deadline(&requirements, now);
         let result = match self.attempt.take() {
             Some(attempt) => self.await_answers(attempt, lookups, &requirements, now),
             None if allows_direct_path && requirements.renewal_count > MAX_RENEWAL_COUNT => Err(Interruption::GoDirect),
-            None if deadline.is_some_and(|deadline| now >= deadline) => Err(Interruption::GoDirect),
+            None if allows_direct_path && deadline.is_some_and(|deadline| now >= deadline) => {
+                Err(Interruption::GoDirect)
+            }
             None => {
                 self.select_relay(&requirements, now).and_then(|()| self.start_attempt(lookups, &requirements, now))
             }
@@ -133,8 +140,11 @@ impl RelayedFetch {
         match result {
             Ok(()) => {}
             Err(Interruption::WaitUntil(_)) if deadline.is_some_and(|deadline| now >= deadline) => {
-                self.record_relay_failure(FailureCause::Silent, now);
-                self.go_direct(lookups);
+                self.attempt = None;
+                self.record_relay_failure(FailureCause::TooSlow, now);
+                if allows_direct_path {
+                    self.go_direct(lookups);
+                }
             }
             Err(Interruption::WaitUntil(time)) if time > now && self.outbox.is_empty() => {
                 return RelayedStep::WaitUntil(deadline.map_or(time, |deadline| time.min(deadline)));
@@ -148,6 +158,19 @@ impl RelayedFetch {
             }
         }
         RelayedStep::Changed
+    }
+
+    /// Returns when the operation stops waiting, so that part of its time is left for the direct path, or else for another relay.
+    fn compute_deadline(&mut self, requirements: &RowRequirements, now: Duration) -> Option<Duration> {
+        let mut session = self.session.lock();
+        let relays = session.get_relays();
+        let started_at = match &mut self.relay {
+            _ if relays.allows_direct_path => requirements.started_at,
+            Some((_, progress)) if relays.count_working_relays() > 1 => *progress.started_at.get_or_insert(now),
+            _ => return None,
+        };
+        let remaining_time = (requirements.started_at + requirements.timeout).saturating_sub(started_at);
+        Some(started_at + remaining_time / RELAY_TIMEOUT_DIVISOR)
     }
 
     /// Sets `self.relay`, and probes the failed relays that are due. No lookup waits for a probe.
@@ -171,6 +194,7 @@ impl RelayedFetch {
             Some(index) if self.relay.as_ref().is_some_and(|(current, _)| *current == index) => Ok(()),
             Some(index) if self.relay_count < max_count => {
                 (self.relay, self.relay_count) = (Some((index, RelayProgress::default())), self.relay_count + 1);
+                self.expiry_count = 0;
                 Ok(())
             }
             _ if relays.allows_direct_path => Err(Interruption::GoDirect),
@@ -243,7 +267,10 @@ impl RelayedFetch {
         let Some((_, progress)) = &mut self.relay else { return Ok(()) };
         // Only the full query shows that some honest operator does not serve a version.
         if is_full && failure.is_version_refused && requirements.pinned_manifest.is_some() {
-            progress.retries = Retries::default();
+            (progress.retries, self.expiry_count) = (Retries::default(), self.expiry_count + 1);
+            if self.expiry_count >= MAX_RENEWAL_COUNT {
+                self.record_relay_failure(FailureCause::AttemptsFailed, now);
+            }
             return Err(Interruption::Refuse(requirements.select_expiry_refusal(now)));
         }
         progress.min_view_time =

@@ -89,6 +89,7 @@ pub(super) enum Download {
 pub(super) enum FailureCause {
     Unreachable,
     Silent,
+    TooSlow,
     Invalid,
     NoQuorum,
     BelowFloor,
@@ -106,6 +107,7 @@ impl FailureCause {
         match self {
             Self::Unreachable => "it is unreachable or replies with an error",
             Self::Silent => "it does not reply",
+            Self::TooSlow => "it has used half of the timeout",
             Self::Invalid => "its replies are invalid",
             Self::NoQuorum => {
                 "it offers fewer than five operators with valid announcements, or its own, the operators' or this device's clock is wrong"

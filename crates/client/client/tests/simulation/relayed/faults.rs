@@ -28,6 +28,8 @@ enum Fault {
     BlamesOperators,
     OffersExpiredVersion,
     OffersNoVersion,
+    /// Looks like a slow link, so a client waits longer than for the others.
+    SlowThenSilent,
 }
 
 const FAULTS: [Fault; 9] = {
@@ -57,7 +59,8 @@ fn create_faulty_relay(model: &Model, fault: Fault) -> impl FnMut(&RelayedReques
         match fault {
             Fault::Down => Response::CONNECTION_REFUSED,
             Fault::Silent => Response::SILENCE,
-            Fault::SilentAfterView if is_query => Response::SILENCE,
+            Fault::SilentAfterView | Fault::SlowThenSilent if is_query => Response::SILENCE,
+            Fault::SlowThenSilent => response.with_delay(Duration::from_millis(900)),
             Fault::Garbage => create_reply(ROUND_TRIP, "<html>Sign in to this network</html>"),
             Fault::CorruptsSums if is_query => {
                 let body = response.body.unwrap();
@@ -133,6 +136,22 @@ fn one_faulty_relay_of_two_is_left_without_contacting_an_operator() {
             assert!(client.run_lookup(&generate_key(index)).unwrap().1 <= ROUND_TRIP + QUERY_LATENCY, "{fault:?}");
         }
         assert!(client.direct_requests.is_empty(), "{fault:?}");
+    }
+}
+
+#[test]
+fn without_the_fallback_no_relay_holds_an_operation_or_the_next_while_another_works() {
+    let model = Model { table: Table::Titled, ..Model::new() };
+    let faults = FAULTS.into_iter().chain([Fault::SlowThenSilent]);
+    for (fault, faulty_url) in faults.flat_map(|fault| RELAY_URLS.map(|url| (fault, url))) {
+        let (mut faulty, mut honest) = (create_faulty_relay(&model, fault), model.clone());
+        super::driver::SEED.set(0);
+        let mut client = TestClient::new(&model, false, |request| {
+            if request.url == faulty_url { faulty(request) } else { honest.handle_request(request) }
+        });
+        assert_eq!(client.run_search(&format_title(7)).unwrap().hits[0].title, format_title(7), "{fault:?}");
+        assert!(client.relay_requests.len() <= 60, "{fault:?}: {} requests", client.relay_requests.len());
+        assert!(client.run_lookup(&generate_key(0)).unwrap().1 < Duration::from_secs(1), "{fault:?}");
     }
 }
 
