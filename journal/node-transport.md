@@ -37,6 +37,26 @@ took 1,045 ms. Polling every 50 ms takes 660 ms.
 
 **Limit.** A connection that has carried only heads has shown no useful rate. If it is forgotten just before a share of over 9 KB, that request still waits for its timeout or a resend.
 
+## The same fault in the Rust transport (K43)
+
+| Option | Result |
+|---|---|
+| The rule of Node.js | Not built. It is portable, but needs the age and size of every open request on the relay's hot path, and each pause of a server would cost a TLS handshake for each connection |
+| `TCP_USER_TIMEOUT` of 1 s | Not built. It also ends a long transfer during a gap in radio coverage |
+| Close if the kernel retransmits, nothing has been acknowledged since the connection was idle, and a new TCP handshake succeeds | Chosen. A paused server's kernel acknowledges, so it gets no probe. No request has made progress, so none loses any |
+
+The slowest lookup in ms of `tpir bench --rate 2 --duration 10`, whose established connections nftables dropped after 6 s. The cluster and the generator shared two cores of a
+busy host, in the dev profile. The three clients ran alternately.
+
+| Client | Slowest lookup |
+|---|---|
+| 2dfb180 | 9,237, 8,189, and 10,004 with 6 refusals |
+| Direct | 740, 747, 544 |
+| Through relays | 557, 585, 527 |
+
+**Limits.** It needs `TCP_INFO`, which the transport reads only on Linux. A connection that is dropped in the middle of a transfer, or behind a proxy that still acknowledges, waits for the
+ping as before. Editors use the same code, and were not measured.
+
 ## IPv6
 
 Node.js 20 forms `:authority` from the URL's host without brackets. The authority is now the constant that the Rust client sends. The endpoint is no longer parsed as a URL, which refuses a zone (`[fe80::1%eth0]:7702`).

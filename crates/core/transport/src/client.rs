@@ -30,7 +30,7 @@ const MAX_ERROR_BODY_BYTES: usize = 16 << 10;
 /// One connection, opened on first use and reopened after a failure. Clones share it.
 ///
 /// A dead server is detected within 8 s. A live server that withholds its reply is not: the caller sets the timeout,
-/// or uses [`HttpClient::with_stall_timeout`].
+/// or uses [`HttpClient::with_stall_timeout`]. On Linux, a request on a connection that a NAT has forgotten fails within a second.
 /// Dropping a request's future resets its stream; if the stream had not opened, the body is not sent.
 /// A request that may have reached the server is never repeated.
 ///

@@ -20,6 +20,7 @@ use tokio_util::either::Either;
 
 use crate::dial::{connect_any_address, resolve_address, wait_until_name_moves};
 use crate::frame_limiter::{FrameCredit, FrameLimiter};
+use crate::lost_path::wait_until_path_is_lost;
 use crate::stall::UploadProgress;
 use crate::traffic::{Traffic, count_traffic};
 use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig, hash_certificate_key};
@@ -95,6 +96,8 @@ pub(crate) struct Connection {
 struct Activity {
     /// Notified when a request starts or the [`Connection`] is dropped.
     changed: Notify,
+    /// Notified when a request starts while no other is open.
+    resumed: Notify,
     is_handle_dropped: AtomicBool,
     /// Whether a ping is overdue.
     is_unresponsive: AtomicBool,
@@ -228,6 +231,9 @@ async fn acquire_stream_slot(
             activity.frame_credit.record_request();
             activity.has_new_request.store(true, Ordering::Release);
             activity.changed.notify_one();
+            if count == 0 {
+                activity.resumed.notify_one();
+            }
             // Several slots may have become free on one notification.
             if count + 1 < max_count {
                 activity.slot_released.notify_one();
@@ -311,6 +317,7 @@ async fn run_connection_to(address: &str, link: &Link, on_open: impl FnOnce(Conn
             _ = &mut connection => {}
             Some(()) = OptionFuture::from(revocation.as_ref().map(|(set, key)| set.wait_until_revoked(key))) => {}
             () = wait_until_unusable(ping_pong, &activity, &driver, link.is_slow) => {}
+            () = wait_until_path_is_lost(&activity.resumed, &driver, peer_address) => {}
             // A reader has other endpoints, and must not query its resolver every second.
             () = follow_name, if !link.is_slow => {}
         }

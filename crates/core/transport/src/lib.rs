@@ -14,6 +14,7 @@ mod error;
 mod frame_limiter;
 mod frames;
 mod identity;
+mod lost_path;
 mod relay_link;
 mod revocations;
 mod round_trip;

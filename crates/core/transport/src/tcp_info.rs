@@ -18,6 +18,8 @@ pub struct TcpInfo {
     pub(crate) delivered_bytes: u64,
     pub(crate) delivered_segment_count: u32,
     pub(crate) has_unacknowledged_bytes: bool,
+    /// Whether a retransmission timeout has expired since bytes were last acknowledged.
+    pub(crate) is_retransmitting: bool,
 }
 
 /// Returns `None` where the operating system does not report it. Neither `socket2` nor `rustix` wraps `TCP_INFO`.
@@ -43,6 +45,7 @@ pub fn read_tcp_info(stream: &TcpStream) -> Option<TcpInfo> {
         delivered_bytes: (segment_bytes * f64::from(info.tcpi_delivered)) as u64,
         delivered_segment_count: info.tcpi_delivered,
         has_unacknowledged_bytes: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+        is_retransmitting: info.tcpi_retransmits > 0,
     })
 }
 
