@@ -57,9 +57,26 @@ A first series, beside a test run, took 784 ms with silent replicas and 667 with
   The estimate is now the longest of the first three.
 - Giving up a member after one unanswered resend, as for a paused operator. The next quorum met dead operators, and the lookup ended in a full query, which is never resent.
 
+## Readers that draw only silent endpoints (K44)
+
+The p99 of 600 clients hid these. Of 3,000 new readers beside two operators that refuse connections, this many took over 700 ms in the simulation:
+
+| Policy | Before | After |
+|---|---|---|
+| Sticky, and browsers | 10, from 2.5 to 3.3 s | 0 |
+| Spread | 25, of which 12 took 10 to 12 s | 5, all 10 to 12 s |
+
+1. All five live operators were asked at silent endpoints. The two refusals had already shown the round trip, but only a success counted. Two failures now count as a reply of
+   three round trips. One does not, since a spare operator remains, and none does while an operator resets handshakes or advises overload.
+2. A download of metadata asked each operator once, and then waited for 10 s. It now continues with the endpoints that it has not asked.
+
+The five slow readers that remain were not traced; five silent queries would explain them. No cluster ran with this change, and the run with a p99 of 1,002 ms is still unexplained.
+
+Not built: a timer for readers without any sign of their link. A native client could see that no TCP handshake has completed, but a browser cannot, and a slow link looks the same to both.
+
 ## What remains
 
-- **No reply at all.** One reader in 243 draws five silent endpoints, and one in 40 if two operators are silent too. It sees what a reader on a slow link or at a saturated server sees,
+- **No reply at all.** One reader in 243 draws five silent endpoints, and one in 40 if two operators are silent too. Refused connections help only if the reader has asked those operators. It sees what a reader on a slow link or at a saturated server sees,
   so an earlier request would add connections for all of those. A new reader then takes 1 to 3 s, and a connected one without other lookups 10 s.
 - **A full query** is not resent, because its message cannot be marked as a resend.
 - **[F913](bugs/F913-five-resetting-replicas.md)** concerns resets, and needs more connections from a shed reader. The failover rules of `retry.rs` are therefore unchanged.

@@ -25,8 +25,8 @@ const SOURCE_TIMEOUT_DIVISOR: u32 = 4;
 
 impl SessionState {
     /// Requests the metadata of `matrix` at `target`, or the source's newest, and adds the request to a lookup's `round`.
-    /// Returns `None` until the session's download is late, while three sources are sending, and after every operator
-    /// has been asked.
+    /// Returns `None` until the session's download is late, while three sources are sending, and once no source
+    /// is left. After every operator, the sources are the other endpoints of silent ones.
     pub(super) fn create_metadata_request(
         &mut self,
         round: &mut Option<Round>,
@@ -43,9 +43,16 @@ impl SessionState {
         let (asked, pending) =
             round.as_ref().map(|round| (round.list_members(), round.list_pending())).unwrap_or_default();
         // One of three sources is honest, and another download would only take bandwidth from it.
-        if pending.filter(|source| self.operators.is_transferring(source, now)).len() > MAX_FAULT_COUNT {
+        let sending = pending.filter(|source| self.operators.is_transferring(source, now));
+        if sending.len() > MAX_FAULT_COUNT {
             return None;
         }
+        let sources = match round {
+            Some(round) if asked == OperatorSet::ALL && !round.has_overload(&self.operators, now) => {
+                (pending - sending).filter(|source| round.has_other_endpoint(source, &self.operators, now))
+            }
+            _ => OperatorSet::ALL - asked,
+        };
         let late_sources = download.map(Round::list_pending).unwrap_or_default();
         let base = self.matrices[matrix].cache.get_latest().cloned();
         let is_served_by = |operator, manifest: Option<&VerifiedManifest>| {
@@ -54,7 +61,7 @@ impl SessionState {
         // An operator that also serves the base's version can send diffs.
         let base_manifest = base.as_ref().map(|base| &base.manifest);
         let (usable, contacted) = (self.operators.list_usable(now), self.operators.list_contacted());
-        let source = (OperatorSet::ALL - asked).iter().max_by_key(|&operator| {
+        let source = sources.iter().max_by_key(|&operator| {
             (
                 (usable - late_sources).contains(operator),
                 is_served_by(operator, target),
@@ -72,7 +79,9 @@ impl SessionState {
         let body = encode(&MetadataRequest::new(matrix, manifest_hash, base_hashes));
         let kind = RequestKind::Metadata { matrix, manifest_hash, base: base.map(|base| base.metadata) };
         let round = round.get_or_insert_with(|| Round::new(self.allocate_round_id(), Purpose::Metadata, now));
-        let request = Request::new(self.create_context(source, &[], round.id(), kind, rng, now), body.into());
+        let avoided_endpoints = round.list_avoided_endpoints(source, false);
+        let request =
+            Request::new(self.create_context(source, avoided_endpoints, round.id(), kind, rng, now), body.into());
         round.add_request(&request);
         self.matrices[matrix].download.insert(Round::new(round.id(), Purpose::Metadata, now)).add_request(&request);
         Some(request)

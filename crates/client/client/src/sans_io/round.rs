@@ -25,6 +25,8 @@ pub(super) const DEFAULT_HEAD_LATENCY: Duration = Duration::from_millis(800);
 const EARLY_LATENCY_FACTOR: u32 = 2;
 /// Replaces [`EARLY_LATENCY_FACTOR`] while an operator is overloaded, since latencies then vary widely.
 const OVERLOADED_EARLY_LATENCY_FACTOR: u32 = 5;
+/// A refused connection takes one round trip, and the first reply on a new connection this many.
+const FIRST_REPLY_ROUND_TRIP_COUNT: u32 = 3;
 /// Two fast operators cannot make a round expect its third reply sooner.
 const MIN_EARLY_LATENCY: Duration = Duration::from_millis(160);
 
@@ -46,6 +48,8 @@ pub(super) struct Round {
     success_latencies: Vec<Duration>,
     /// The longest latency of the first three successes, measured from each one's request, which may be a resend.
     request_latency: Duration,
+    /// The longest latency of a failed request.
+    failure_latency: Duration,
 }
 
 #[derive(Default)]
@@ -94,7 +98,7 @@ impl Member {
 
 impl Round {
     pub(super) fn new(id: u64, purpose: Purpose, now: Duration) -> Self {
-        let (members, success_latencies, request_latency) = Default::default();
+        let (members, success_latencies, request_latency, failure_latency) = Default::default();
         Self {
             id,
             purpose,
@@ -103,6 +107,7 @@ impl Round {
             members,
             success_latencies,
             request_latency,
+            failure_latency,
         }
     }
 
@@ -128,8 +133,11 @@ impl Round {
         };
         member.outstanding_count -= 1;
         let is_success = matches!(event.reply, Reply::Success(_));
+        let latency = event.received_at.saturating_sub(event.sent_at);
         if is_success && self.success_latencies.len() <= MAX_FAULT_COUNT {
-            self.request_latency = self.request_latency.max(event.received_at.saturating_sub(event.sent_at));
+            self.request_latency = self.request_latency.max(latency);
+        } else if matches!(event.reply, Reply::Failed) {
+            self.failure_latency = self.failure_latency.max(latency);
         }
         self.success_latencies.extend(is_success.then(|| event.received_at.saturating_sub(self.started_at)));
         member.reply = (is_success || member.outstanding_count == 0).then_some(event.reply);
@@ -199,14 +207,14 @@ impl Round {
         pending.map(Member::count_resends).max().unwrap_or(0)
     }
 
-    /// Returns the pending members that a late round asks again: those with an endpoint that it has not asked, once one
-    /// reply shows that the link works. Only a third reply shows that a member is worth a second request at the same endpoint.
+    /// Returns the pending members that a late round asks again: those with an endpoint that it has not asked, once it
+    /// knows how slow the link is. Only a third reply shows that a member is worth a second request at the same endpoint.
     pub(super) fn list_resendable(&self, operators: &Operators, now: Duration) -> OperatorSet {
         if self.can_resend() && self.get_typical_latency().is_some() {
             return self.list_pending();
         }
-        let may_fail_over =
-            !self.success_latencies.is_empty() && (self.can_resend() || !self.has_overload(operators, now));
+        let may_fail_over = self.measure_link_latency(operators, now).is_some()
+            && (self.can_resend() || !self.has_overload(operators, now));
         self.list_pending().filter(|operator| may_fail_over && self.has_other_endpoint(operator, operators, now))
     }
 
@@ -228,7 +236,7 @@ impl Round {
         member.map_or(&[], |member| &member.endpoints)
     }
 
-    fn has_overload(&self, operators: &Operators, now: Duration) -> bool {
+    pub(super) fn has_overload(&self, operators: &Operators, now: Duration) -> bool {
         !(operators.list_overloaded(now) | operators.list_rejecting(self.started_at)).is_empty()
     }
 
@@ -238,13 +246,25 @@ impl Round {
         self.success_latencies.get(MAX_FAULT_COUNT).copied()
     }
 
+    /// Returns the time that the round has shown a reply to take. Failures show it only once no operator is left to replace
+    /// a silent member, and not while they may mean overload.
+    fn measure_link_latency(&self, operators: &Operators, now: Duration) -> Option<Duration> {
+        if !self.success_latencies.is_empty() {
+            return Some(self.request_latency);
+        }
+        let lacks_spares = self.list_failed().len() >= MAX_FAULT_COUNT;
+        (lacks_spares && !self.has_overload(operators, now))
+            .then(|| self.failure_latency * FIRST_REPLY_ROUND_TRIP_COUNT)
+    }
+
     /// Returns the time that an outstanding request should take, or `None` if nothing shows how slow the link is.
     fn estimate_latency(&self, operators: &Operators, now: Duration) -> Option<Duration> {
-        let early_latency = match self.success_latencies.len() {
-            0 => return (self.purpose == Purpose::Heads).then_some(DEFAULT_HEAD_LATENCY),
-            1..=MAX_FAULT_COUNT => self.request_latency,
-            _ => return Some(self.request_latency),
+        let Some(early_latency) = self.measure_link_latency(operators, now) else {
+            return (self.purpose == Purpose::Heads).then_some(DEFAULT_HEAD_LATENCY);
         };
+        if self.get_typical_latency().is_some() {
+            return Some(early_latency);
+        }
         let factor =
             if self.has_overload(operators, now) { OVERLOADED_EARLY_LATENCY_FACTOR } else { EARLY_LATENCY_FACTOR };
         Some(if self.purpose == Purpose::Heads {

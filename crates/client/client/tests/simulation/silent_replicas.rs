@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tpir_client::EndpointPolicy;
 use tpir_protocol::advice::Advice;
-use tpir_protocol::lookup::HEAD_PATH;
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
 
 use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
 use crate::failover::create_simulation;
@@ -94,6 +94,48 @@ fn new_reader_with_slow_handshakes_leaves_silent_replicas_within_half_a_second()
 #[test]
 fn connected_reader_leaves_silent_replicas_within_half_a_second() {
     assert_short_tail(&POLICIES, 2, Duration::ZERO);
+}
+
+#[test]
+fn reader_that_draws_only_silent_endpoints_beside_two_dead_operators_leaves_them_before_the_round_stalls() {
+    for (seed, policy) in (0..30).zip(POLICIES.into_iter().cycle()) {
+        for path in [HEAD_PATH, METADATA_PATH] {
+            let mut silent_endpoints = HashMap::new();
+            let mut simulation = create_simulation(seed, ENDPOINT_COUNT, policy, |request| {
+                if request.operator.index() < 2 {
+                    Response::CONNECTION_REFUSED
+                } else if request.path == path
+                    && *silent_endpoints.entry(request.operator.index()).or_insert(request.endpoint.clone())
+                        == request.endpoint
+                {
+                    Response::SILENCE
+                } else {
+                    respond_honestly(request)
+                }
+            });
+            let completion = simulation.run_lookup("key-1");
+            // A reader that has asked neither dead operator first waits about 1 s for any sign of its link.
+            let is_quick = completion.result.is_ok() && completion.latency < Duration::from_millis(1200);
+            assert!(is_quick, "{policy:?}, {path}, seed {seed}: {completion:?}");
+        }
+    }
+}
+
+#[test]
+fn two_dead_operators_cause_no_resend_on_a_slow_link() {
+    const ROUND_TRIP: Duration = Duration::from_millis(150);
+    for seed in 0..20 {
+        let mut simulation = create_simulation(seed, ENDPOINT_COUNT, EndpointPolicy::Sticky, |request| {
+            if request.operator.index() < 2 {
+                Response::CONNECTION_REFUSED.with_delay(ROUND_TRIP)
+            } else {
+                respond_honestly(request).with_delay(4 * ROUND_TRIP)
+            }
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok());
+        let requests = simulation.requests.iter().filter(|request| request.operator.index() >= 2);
+        assert_eq!(HashSet::<_>::from_iter(requests.map(|request| &request.endpoint)).len(), 5, "seed {seed}");
+    }
 }
 
 #[test]
