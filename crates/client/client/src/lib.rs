@@ -3,7 +3,7 @@
 //! Applications use `Client`, which the default `native` feature provides. All lookup logic is in [`sans_io`],
 //! which performs no I/O, reads no clock and builds for WebAssembly.
 
-#![forbid(unsafe_code)]
+#![cfg_attr(not(feature = "native"), forbid(unsafe_code))]
 
 #[cfg(feature = "native")]
 mod native;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tpir_table::TableId;
 
+use super::file_lock::{FileLock, install_fork_handlers};
 use super::storage_queue::CoalescingQueue;
 
 const FORMAT_VERSION: u32 = 1;
@@ -33,15 +34,6 @@ pub(super) struct FloorFile {
     updates: CoalescingQueue<Result<(u64, Instant), String>>,
 }
 
-/// Closing the descriptor would not release the lock while the child of a `fork` has a copy of it.
-struct FileLock(File);
-
-impl Drop for FileLock {
-    fn drop(&mut self) {
-        _ = self.0.unlock();
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Content {
@@ -62,6 +54,7 @@ impl Content {
 impl FloorFile {
     /// Resolves `path` once, so that all names of the file share one lock and a later `chdir` has no effect.
     pub(super) fn new(path: PathBuf, table_id: TableId) -> Result<Self, String> {
+        install_fork_handlers();
         let resolved_path = resolve_links(&path).map_err(|error| format!("{}: {error}", path.display()))?;
         Ok(Self {
             path: resolved_path.into(),
@@ -145,9 +138,7 @@ impl FloorFile {
     /// The lock is on a separate file, because replacing the floor file changes its inode.
     fn acquire_file_lock(&self) -> io::Result<FileLock> {
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let file = File::create(self.path.with_added_extension("lock"))?;
-        file.lock()?;
-        Ok(FileLock(file))
+        FileLock::acquire(&self.path.with_added_extension("lock"))
     }
 
     fn replace_content(&self, version: u64) -> io::Result<()> {

@@ -3,6 +3,7 @@
 mod client;
 mod exchange;
 mod factory;
+mod file_lock;
 mod floor_file;
 mod lookup_queue;
 mod pinned_reader;
