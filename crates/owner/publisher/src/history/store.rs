@@ -27,7 +27,7 @@ pub(super) const FILE_NAME: &str = "history.redb";
 pub(super) const QUARANTINED_FILE_PREFIX: &str = "damaged-history-";
 const CACHE_BYTES: usize = 32 << 20;
 const PARTITION_KEY_COUNT: u64 = 1 << 16;
-/// Bounds the time for which expiry delays an insertion, and the space that its transaction needs.
+/// A transaction expires at most this much more than it inserts. That bounds its time, and the space that it needs.
 const MAX_EXPIRED_BYTES: u64 = 4 << 20;
 /// Bounds the batches that each read verifies again while no batch is inserted.
 const MAX_UNRECORDED_REQUEST_COUNT: u64 = 1024;
@@ -216,10 +216,23 @@ impl History {
 
     /// Durably removes what `view` contradicts, runs `action`, and removes some of what has expired.
     pub(super) fn write_verified(&self, view: &View, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
-        self.write(Durability::Immediate, |writer| {
+        self.write_and_expire(Durability::Immediate, self.aged_request_count.load(Ordering::SeqCst), |writer| {
             writer.remove_contradictions(view)?;
+            action(writer)
+        })
+    }
+
+    pub(super) fn write_and_expire(
+        &self,
+        durability: Durability,
+        aged_request_count: u64,
+        action: impl FnOnce(&mut Writer) -> Result<()>,
+    ) -> Result<()> {
+        self.write(durability, |writer| {
+            let initial_bytes = writer.state.stored_bytes;
             action(writer)?;
-            writer.remove_expired_batches(self.settings, self.aged_request_count.load(Ordering::SeqCst))
+            let min_bytes = initial_bytes.min(writer.state.stored_bytes).saturating_sub(MAX_EXPIRED_BYTES);
+            writer.remove_expired_batches(self.settings, min_bytes, aged_request_count)
         })
     }
 
@@ -361,9 +374,14 @@ impl Writer<'_> {
         self.add_import_bytes(header, -(*stored_bytes as i64))
     }
 
-    /// Digests cannot be removed from the archive again, so only verified batches expire.
-    pub(super) fn remove_expired_batches(&mut self, settings: HistorySettings, aged_request_count: u64) -> Result<()> {
-        let (min_bytes, mut expired_version) = (self.state.stored_bytes.saturating_sub(MAX_EXPIRED_BYTES), None);
+    /// Digests cannot be removed from the archive again, so only verified batches expire. Stops once at most `min_bytes` remain.
+    fn remove_expired_batches(
+        &mut self,
+        settings: HistorySettings,
+        min_bytes: u64,
+        aged_request_count: u64,
+    ) -> Result<()> {
+        let mut expired_version = None;
         while self.state.stored_bytes > min_bytes
             && let Some(oldest) = self.find_expired_batch(settings, aged_request_count)?
             && oldest.header.requests.end <= self.extended_state.verified_request_count

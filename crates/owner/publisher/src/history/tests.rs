@@ -20,17 +20,16 @@ const DAY_MS: u64 = 86_400_000;
 /// Writes without a table, as if it confirmed every batch.
 impl History {
     pub(super) fn insert_batches(&self, batches: &[HistoryBatch], durability: Durability) -> anyhow::Result<()> {
-        self.write(durability, |writer| {
+        self.write_and_expire(durability, 0, |writer| {
             writer.extended_state.verified_request_count = u64::MAX;
-            batches.iter().try_for_each(|batch| writer.insert_batch(batch, None).map(drop))?;
-            writer.remove_expired_batches(self.settings, 0)
+            batches.iter().try_for_each(|batch| writer.insert_batch(batch, None).map(drop))
         })
     }
 
     pub(super) fn remove_expired_batches(&self, unix_time_ms: u64) -> anyhow::Result<()> {
-        self.write(Durability::Immediate, |writer| {
-            writer.remove_expired_batches(self.settings, writer.count_aged_requests(self.settings, unix_time_ms)?)
-        })
+        let aged_count =
+            self.begin_read_at(u64::MAX, u64::MAX)?.tables.count_aged_requests(self.settings, unix_time_ms)?;
+        self.write_and_expire(Durability::Immediate, aged_count, |_| Ok(()))
     }
 }
 
@@ -125,6 +124,24 @@ fn the_default_size_holds_the_retention_period_at_the_production_rate() {
     let edit_bytes = history.begin_read_at(u64::MAX, u64::MAX).unwrap().tables.state.stored_bytes / SAMPLE_COUNT;
     let required_bytes = edit_bytes * 30_000 * 24 * u64::from(history.settings.retention_days.get());
     assert!(required_bytes <= history.settings.max_bytes.get(), "{edit_bytes} bytes for each edit");
+}
+
+#[test]
+fn a_large_transaction_expires_as_much_as_it_inserts() {
+    const MAX_BYTES: u64 = 16 << 20;
+    let (directory, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(3));
+    let settings = HistorySettings { max_bytes: NonZero::new(MAX_BYTES).unwrap(), ..HistorySettings::default() };
+    let history = History::open(directory.path(), settings).unwrap();
+    for indices in [0..15, 15..30] {
+        let batches = Vec::from_iter(indices.map(|index| {
+            let mut value = vec![0u8; 1 << 20];
+            rng.fill(&mut value[..]);
+            create_batch(&history, index + 2, index..index + 1, &[create_entry("key", value)])
+        }));
+        history.insert_batches(&batches, Durability::None).unwrap();
+    }
+    let stored_bytes = history.begin_read_at(u64::MAX, u64::MAX).unwrap().tables.state.stored_bytes;
+    assert!((MAX_BYTES - (2 << 20)..=MAX_BYTES).contains(&stored_bytes), "{stored_bytes}");
 }
 
 #[test]

@@ -23,10 +23,9 @@ use super::timeline::Timeline;
 use super::types::{Checkpoint, LogId, Proposal, Snapshot, SnapshotMeta, TypeConfig};
 use crate::catch_up::Sources;
 
-/// The limits on the proposals that share the fsyncs of an earlier one. The history's transaction stays smaller than
-/// what one transaction may expire.
+/// The limits on the proposals that share the fsyncs of an earlier one.
 const MAX_SUCCESSOR_COUNT: usize = 63;
-const MAX_SUCCESSOR_BYTES: usize = 1 << 20;
+const MAX_SUCCESSOR_BYTES: usize = 16 << 20;
 
 pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
 

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tpir_fixtures::table::{TABLE_ID, TestTable, get_signing_key, get_verifier};
 use tpir_store::Store;
-use tpir_table::{ManifestSigner, TableId};
+use tpir_table::{ManifestSigner, Record, TableId};
 
 use super::log_store::LogStore;
 use super::state_machine::StateMachine;
@@ -101,6 +103,7 @@ async fn a_damaged_file_opens_as_an_empty_or_earlier_log() {
 
 #[tokio::test]
 async fn a_backlog_is_applied_in_one_commit_with_all_its_history() {
+    const REPLACED_VALUE_BYTES: usize = 1 << 20;
     let [directory, leader_directory, mark_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let (mut table, mark_path) = (TestTable::new(50), mark_directory.path().join("mark"));
     let store = table.create_store(directory.path()).with_high_water_mark(&mark_path).unwrap();
@@ -110,7 +113,18 @@ async fn a_backlog_is_applied_in_one_commit_with_all_its_history() {
         let record = table.apply_random_edits(3);
         let reader = history.begin_read(&leader_store.get_view().unwrap()).unwrap();
         leader_store.append(&record).unwrap();
-        let history = Some(Recorder::default().finish(&reader, record.manifest.version, 1).unwrap().unwrap().into());
+        let (mut recorder, mut value) = (Recorder::default(), vec![0u8; REPLACED_VALUE_BYTES]);
+        StdRng::seed_from_u64(index).fill(&mut value[..]);
+        let (key, previous) = ("key".into(), Some(Record::new("key", value)));
+        let entry = crate::history::Entry {
+            key,
+            previous,
+            content_hash: None,
+            inherited_fields: Default::default(),
+            revert_scope: None,
+        };
+        recorder.add_request(Default::default(), Default::default(), vec![entry]);
+        let history = Some(recorder.finish(&reader, record.manifest.version, 1).unwrap().unwrap().into());
         let proposal = Proposal { history, ..Proposal::new((*record.manifest).clone(), &record.change).unwrap() };
         Ok((Entry { payload: EntryPayload::Normal(proposal), ..create_entry(1, index) }, None))
     }));
