@@ -48,7 +48,7 @@ The writers are now only added to the corrections, and only if they are not the 
 A revert counts as the writer only if neither a reverted edit nor an undone revert explains the field. The history is then incomplete, and the revert
 has undone a change that seems to stand.
 
-The cost is a conflict in one more case: a feed overwrites a correction, a put carries that value over, and the import is reverted. The feed's next value
+Seeds 0 to 100 now pass. The cost is a conflict in one more case: a feed overwrites a correction, a put carries that value over, and the import is reverted. The feed's next value
 conflicts with the correction, as it would if the revert had restored the record.
 
 ## The rule that a restore brings back no reverted value

@@ -30,8 +30,20 @@ stayed on the wrong replica, never saw the leader, and never completed its high-
 
 With the connections fixed, edits still took 3 to 4 s to resume if the third replica had led. It waited three leases for a majority to confirm its
 term before it gave its vote bound, although that majority was waiting for the bound. It now ends its session at once if it already lacks a majority.
-On a busy host, seven runs then took 0, 3, 1, 3, 0, 1 and 0 s. In the three whose logs were read, the replicas joined within 60 ms. The two slow runs
-are unexplained; a guess is openraft's probe interval for a leader without a quorum, which is also three leases.
+On a busy host, seven runs then took 0, 3, 1, 3, 0, 1 and 0 s. In the three whose logs were read, the replicas joined within 60 ms.
+
+The slow runs come from `quorum_loss_probe_interval`. One lease (0.9 s) after its last quorum, a leader sends nothing for 2.7 s, then sends for 2.7 s, and so on. That lets
+followers elect another if the leader can send but not receive. Both followers were killed and started again, without any stale name:
+
+| Seconds until the start | The leader's phase | From the start to an acknowledged edit | From the kill |
+|---|---|---|---|
+| 1.0 | Silent until 3.6 s | 2.78, 2.81 s | 3.78, 3.81 s |
+| 2.5 | The same | 1.24 s | 3.74 s |
+| 4.0, 5.0 | Sending | 1.11, 1.13, 1.28 s | |
+| 6.4 | Silent until 9.0 s | 2.51, 2.56 s, under a new leader | 8.92, 8.97 s |
+
+It is unchanged, so the target of 1 s is missed in half of the phases. openraft allows no less than two leases, which would save up to 0.9 s and leave the followers no time for
+the election itself. It has no call that ends a silent phase. A leader could step down when a replica asks for its vote bound, but the last row shows that an election takes as long.
 
 Limit: behind a stale *proxy*, a mirror may keep two connections to one replica. The replica that it misses transfers leadership.
 
