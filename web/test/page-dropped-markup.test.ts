@@ -57,6 +57,7 @@ const ABSENT_STYLES: [string, ...string[]][] = [
   ['<style>@import "site.css";</style><p>500 mg</p>', "500 mg"],
   ['<style>.card{}</style><p class="card">500 mg<i class="icon"></i></p>'],
   ['<style>[class]{}</style><link rel="stylesheet" href="site.css"><p class="card">500 mg</p>'],
+  ['<html><body><p class="card">500 mg</p></body></html><style>[class]{}</style>'],
   ['<p class="old" hidden>500 mg</p><p>250 mg</p>'],
 ];
 

@@ -1,8 +1,9 @@
 //! The command-line options of every command that reads a table file.
 
+use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use encoding_rs::Encoding;
 
 use super::DeclarationArgs;
@@ -96,6 +97,9 @@ pub struct TableFileArgs {
     /// Make each Markdown or HTML link that starts with URL a link to KEY_PREFIX and the rest of its path; repeatable
     #[arg(long = "link-prefix", num_args = 2, value_names = ["URL", "KEY_PREFIX"])]
     pub link_prefixes: Vec<String>,
+    /// CSS to append to each HTML value: the rules of your site that strike out, hide or raise text, and `[class]{}`
+    #[arg(long = "style-sheet", value_name = "FILE", value_parser = read_style_element)]
+    pub style_element: Option<String>,
 }
 
 impl FileFormat {
@@ -122,6 +126,12 @@ impl FileFormat {
 pub(crate) fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
     Encoding::for_label_no_replacement(label.as_bytes())
         .ok_or("expected a WHATWG encoding label, such as windows-1252, utf-16 or shift_jis")
+}
+
+fn read_style_element(path: &str) -> Result<String> {
+    let text = fs::read_to_string(path)?;
+    ensure!(!text.to_ascii_lowercase().contains("</style"), "expected CSS without the tags of a style element");
+    Ok(format!("<style>{}</style>", text.trim_start_matches('\u{FEFF}').trim()))
 }
 
 fn parse_delimiter(text: &str) -> Result<u8, &'static str> {

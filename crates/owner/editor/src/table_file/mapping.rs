@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::Serialize;
-use tpir_table::{Declaration, Record};
+use tpir_table::{Declaration, Record, ValueFormat};
 
 use super::declaration::{DeclarationMapping, FORMAT_FIELD, LANGUAGE_FIELD};
 use super::fields::{Fields, find_by_last_word, find_default_field, is_same_name, list_names, require_field};
@@ -42,6 +42,7 @@ pub(super) struct FieldMapping {
     pub hints: HintMapping,
     declaration: DeclarationMapping,
     links: LinkMapping,
+    style_element: Option<String>,
 }
 
 #[derive(PartialEq)]
@@ -78,7 +79,8 @@ impl FieldMapping {
             (HintMapping::resolve(names, arguments)?, DeclarationMapping::resolve(names, arguments)?);
         let links = LinkMapping::new(&arguments.link_prefixes)?;
         let key_prefix = arguments.key_prefix.clone().unwrap_or_default();
-        Ok(Self { key_field, key_prefix, title_fields, value_source, hints, declaration, links })
+        let style_element = arguments.style_element.clone();
+        Ok(Self { key_field, key_prefix, title_fields, value_source, hints, declaration, links, style_element })
     }
 
     /// Returns true if `other` selects the same value, and the same title if `self` has one.
@@ -110,6 +112,12 @@ impl FieldMapping {
             ..Record::new([&*self.key_prefix, &key].concat(), value)
         };
         self.links.map_links(&mut record);
+        if let Some(element) = &self.style_element
+            && record.declaration.format == Some(ValueFormat::Html)
+            && !record.value.ends_with(element.as_bytes())
+        {
+            record.value.extend(element.as_bytes());
+        }
         Ok(TableRow { record, declaration_changes })
     }
 

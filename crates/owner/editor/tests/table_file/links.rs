@@ -1,15 +1,22 @@
-//! `--link-prefix`, and the keys that links name.
+//! `--link-prefix`, `--style-sheet`, and the keys that links name.
 
+use clap::Parser;
 use tpir_editor::{TableFile, TableFileArgs, list_linked_keys};
 use tpir_table::Record;
 
-const PREFIXES: [&str; 4] = ["https://example.org/health/", "guides/", "https://example.org/health/drugs/", "drugs/"];
+const PREFIXES: &str =
+    "--link-prefix https://example.org/health/ guides/ --link-prefix https://example.org/health/drugs/ drugs/";
 
-fn read_mapped_record(value: &str, format: &str, prefixes: &[&str]) -> anyhow::Result<Record> {
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    arguments: TableFileArgs,
+}
+
+fn read_mapped_record(value: &str, format: &str, options: &str) -> anyhow::Result<Record> {
     let file = tempfile::NamedTempFile::with_suffix(".jsonl")?;
     std::fs::write(&file, serde_json::json!({"key": "a", "value": value, "value_format": format}).to_string())?;
-    let arguments =
-        TableFileArgs { link_prefixes: prefixes.iter().map(|&text| text.into()).collect(), ..Default::default() };
+    let Command { arguments } = Command::try_parse_from(["import"].into_iter().chain(options.split_whitespace()))?;
     let (file, mut scanned) = (TableFile::open(file.path(), &arguments)?, None);
     file.scan(4096, |location, record| scanned = Some((location, record)))?;
     let (location, record) = scanned.unwrap();
@@ -42,7 +49,7 @@ fn links_to_the_site_become_links_to_keys_and_nothing_else_changes() {
             "é<a title=\"&quot;&lt;\" href=\"/guides/a%26b\">c</A>",
         ),
     ] {
-        assert_eq!(String::from_utf8(read_mapped_record(value, format, &PREFIXES).unwrap().value).unwrap(), expected);
+        assert_eq!(String::from_utf8(read_mapped_record(value, format, PREFIXES).unwrap().value).unwrap(), expected);
     }
     for (format, value) in [
         (
@@ -53,7 +60,7 @@ fn links_to_the_site_become_links_to_keys_and_nothing_else_changes() {
         ("html", "<!-- <a href=/health/a> --><script>'<a href=/health/a>'</script><img src=/health/a>"),
         ("text", "[a](/health/a) <a href=/health/a>"),
     ] {
-        assert_eq!(read_mapped_record(value, format, &PREFIXES).unwrap().value, value.as_bytes());
+        assert_eq!(read_mapped_record(value, format, PREFIXES).unwrap().value, value.as_bytes());
     }
 }
 
@@ -61,14 +68,29 @@ fn links_to_the_site_become_links_to_keys_and_nothing_else_changes() {
 fn only_relative_links_name_keys() {
     let value =
         "[a](a) [b](./b#c) [c](/d%2F%C3%A9) [d](/e%FF) [e](#f) [f](tel:1) [g](//example.org/g) [h]() <a href=h>";
-    let record = read_mapped_record(value, "markdown", &[]).unwrap();
+    let record = read_mapped_record(value, "markdown", "").unwrap();
     assert_eq!(list_linked_keys(&record), ["a", "b", "d/é", "e%FF", "h"]);
 }
 
 #[test]
 fn a_prefix_that_is_no_url_with_a_path_is_refused() {
     for url in ["example.org/", "https://example.org", "ftp://example.org/", "/health/", "https:///a"] {
-        let error = read_mapped_record("", "html", &[url, "guides/"]).unwrap_err();
+        let error = read_mapped_record("", "html", &format!("--link-prefix {url} guides/")).unwrap_err();
         assert!(format!("{error:#}").contains("is not an http or https URL with a path"), "{url}");
     }
+}
+
+#[test]
+fn a_style_sheet_is_appended_once_and_only_to_html() {
+    let sheet = tempfile::NamedTempFile::new().unwrap();
+    let options = format!("--style-sheet {}", sheet.path().display());
+    std::fs::write(&sheet, "\u{FEFF}[class]{}\r\n").unwrap();
+    let styled_html = "<p>a<style>[class]{}</style>";
+    for (value, format, expected) in
+        [("<p>a", "html", styled_html), (styled_html, "html", styled_html), ("a", "text", "a")]
+    {
+        assert_eq!(read_mapped_record(value, format, &options).unwrap().value, expected.as_bytes());
+    }
+    std::fs::write(&sheet, "<style>[class]{}</STYLE>").unwrap();
+    assert!(read_mapped_record("", "html", &options).unwrap_err().to_string().contains("without the tags"));
 }
