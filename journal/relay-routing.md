@@ -57,3 +57,20 @@ exhausted its sockets. Real readers do not share a CPU, so we did not change the
 
 Brief stalls of the busy host also started the shedding, and refused hundreds of lookups at a rate that had just been served. The relay
 now waits a second before it sheds such a rate.
+
+## Shards: through an entry server, or straight from the relay
+
+An entry server opens the query, asks its peers for their parts, and pads the assembled answer. Alternatively the relay sends the sealed
+query to one server of each shard. [The prototype](../experiments/sharding/straight-from-relay.patch) of that applies to commit 31a24c11. It
+uses one fixed nonce so that today's client can check its answers, which would break privacy in the product.
+
+| Three shards, 1,800 lookups a second on twelve cores, three alternated runs | Entry server (kept) | Straight |
+|---|---|---|
+| Operators' I/O, ms for each lookup | 1.88, 1.80, 1.95 | 1.63, 1.60, 1.63 |
+| Relays, ms | 0.87, 0.88, 0.90 | 1.06, 1.06, 1.08 |
+| p99 ms | 212, 225, 160 | 185, 166, 158 |
+| Sealed masks from relays to operators, calculated for 2M x 4 KB | 41 KB | 123 KB |
+
+The CPU time is equal within 3%, and the straight way is about 15 ms faster for each pass. It triples the relay's traffic to the operators,
+and egress costs far more than cores. Every client would also need each operator's number of shards, and a nonce for each. Without shards
+the operators' I/O takes 0.61 ms, so an operator should shard only if one host's pass is too long.
