@@ -34,6 +34,18 @@ MedQuAD's 2,173 guides and the 5,384 hospitals in one local cluster on four shar
 A separate haversine scan of all hospitals checked every postcode's list and every tenth cell's, 62,630 in all. One differed, in the tenth place, between two hospitals that are
 both listed at 28.5 miles.
 
+With 1M more titled records of about 48 bytes, on the same cores:
+
+| Command | Records | Time |
+|---|--:|--:|
+| `generate index` | 34,050 | 285 s |
+| The same, unchanged | 0 written | 15 s |
+| The same, after one new title | 1 written | 15 s |
+| `generate nearby --cell-radius-km 0` | 74,709 | 447 s |
+
+Nearly all of a first run is the import's writing. In Chromium and Firefox, that table's A to Z pages reached a guide in five taps. A postcode, the browser's own
+geolocation with an emulated position, a shared link and both kinds of search worked too.
+
 Of the 2,173 plain MedQuAD answers, `import` warned of Markdown in 612 while any bullet counted, and in 5 once a bullet had to precede a number.
 
 ## Wrong guesses
