@@ -6,8 +6,10 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use pem::{EncodeConfig, LineEnding, Pem};
 use serde::Serialize;
 use tpir_files::{OWNER_ONLY_MODE, replace_file};
+use tpir_transport::load_certificates;
 
 #[derive(Clone, Copy)]
 pub(crate) enum FileMode {
@@ -26,6 +28,15 @@ pub(crate) fn create_empty_directory(directory: &Path) -> Result<()> {
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Returns only the certificates of the PEM file at `path`, which may also hold a private key. Every certificate that is
+/// copied to a public file must be read with this function.
+pub(crate) fn read_certificates_pem(path: &Path) -> Result<String> {
+    let certificates = load_certificates(path)?;
+    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
+    let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
+    Ok(certificates.iter().map(|der| pem::encode_config(&Pem::new("CERTIFICATE", der.to_vec()), config)).collect())
 }
 
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize, mode: FileMode) -> Result<()> {

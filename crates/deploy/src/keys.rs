@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::authority::{CertificateAuthority, IssuedIdentity};
 use crate::file_names::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY};
-use crate::files::{FileMode, read_text, write_text};
+use crate::files::{FileMode, read_certificates_pem, read_text, write_text};
 
 #[derive(Clone, Debug)]
 pub struct CertificateOptions {
@@ -26,7 +26,7 @@ pub(crate) fn load_expected_authority(
     expected_authorities: &[&str],
     expected_holder: &str,
 ) -> Result<CertificateAuthority> {
-    let certificate_pem = read_text(&key_directory.join(CA_CERTIFICATE))?;
+    let certificate_pem = read_certificates_pem(&key_directory.join(CA_CERTIFICATE))?;
     ensure!(
         expected_authorities.contains(&&*certificate_pem),
         "the keys in {} do not belong to {expected_holder}",

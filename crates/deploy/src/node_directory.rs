@@ -9,14 +9,14 @@ use anyhow::{Context, Result, ensure};
 use tpir_protocol::browser_url::parse_host;
 use tpir_protocol::deployment::Deployment;
 use tpir_server_runtime::NodeConfig;
-use tpir_transport::{IdentityFiles, load_certificate};
+use tpir_transport::IdentityFiles;
 
 use crate::authority::IssuedIdentity;
 use crate::file_names::{
     CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PREVIOUS_CERTIFICATE, RELAY_KEY_DIRECTORY,
     SIGNING_KEY,
 };
-use crate::files::{FileMode, create_empty_directory, read_text, write_text, write_toml};
+use crate::files::{FileMode, create_empty_directory, read_certificates_pem, read_text, write_text, write_toml};
 use crate::keys::{load_expected_authority, write_identity};
 use crate::{CertificateOptions, Role, RoleOptions};
 
@@ -69,7 +69,7 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
     if let Some(signing_key) = signing_key {
         write_text(&directory.join(SIGNING_KEY), &signing_key, FileMode::Secret)?;
     }
-    let ca_certificate_pem = read_text(&options.certificate.key_directory.join(CA_CERTIFICATE))?;
+    let ca_certificate_pem = read_certificates_pem(&options.certificate.key_directory.join(CA_CERTIFICATE))?;
     write_text(&directory.join(CA_CERTIFICATE), &ca_certificate_pem, FileMode::Public)?;
     write_toml(&directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
     write_toml(&directory.join(NODE_CONFIG), &config, FileMode::Public)
@@ -84,18 +84,17 @@ pub(crate) fn create_node_config(listen: SocketAddr) -> NodeConfig {
 /// Replaces the key and certificate in a node directory. A running node loads them on SIGHUP. The old certificate
 /// is added to those that are kept for revocation, since the node may still use any of them.
 pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Result<()> {
-    let ca_certificate_pem = read_text(&directory.join(CA_CERTIFICATE))?;
+    let ca_certificate_pem = read_certificates_pem(&directory.join(CA_CERTIFICATE))?;
     let deployment = tpir_files::load_toml::<Deployment>(&directory.join(DEPLOYMENT)).ok();
     let relay_deployment =
         deployment.filter(|deployment| deployment.relay_ca_certificate_pem.as_ref() == Some(&ca_certificate_pem));
     let options = relay_deployment.map_or_else(|| options.clone(), |deployment| add_relay_hosts(options, &deployment));
     let identity = issue_identity(&options, &[&ca_certificate_pem], "this node's organisation")?;
     let [current_path, previous_path] = [NODE_CERTIFICATE, PREVIOUS_CERTIFICATE].map(|name| directory.join(name));
-    let read_optional_text = |path: &Path| if path.exists() { read_text(path) } else { Ok(String::new()) };
-    let (current, previous) = (read_optional_text(&current_path)?, read_optional_text(&previous_path)?);
+    let previous = if previous_path.exists() { read_text(&previous_path)? } else { String::new() };
     // A damaged certificate would make the others in the file unreadable.
-    if load_certificate(&current_path).is_ok() {
-        write_text(&previous_path, &format!("{}\n{previous}", current.trim_end()), FileMode::Public)?;
+    if let Ok(current) = read_certificates_pem(&current_path) {
+        write_text(&previous_path, &(current + &previous), FileMode::Public)?;
     }
     write_identity(directory, &identity)
 }

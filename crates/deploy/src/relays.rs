@@ -7,7 +7,7 @@ use tpir_protocol::deployment::Deployment;
 
 use crate::authority::CertificateAuthority;
 use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, RELAY_KEY_DIRECTORY};
-use crate::files::read_text;
+use crate::files::read_certificates_pem;
 use crate::keys::write_authority;
 use crate::owner::validate_deployment;
 use crate::root::write_public_files;
@@ -25,7 +25,7 @@ pub fn set_relay_urls(key_directory: &Path, urls: &[String]) -> Result<()> {
             std::fs::create_dir_all(&relay_directory)?;
             write_authority(&relay_directory, &CertificateAuthority::generate("tpir relays")?)?;
         }
-        deployment.relay_ca_certificate_pem = Some(read_text(&relay_directory.join(CA_CERTIFICATE))?);
+        deployment.relay_ca_certificate_pem = Some(read_certificates_pem(&relay_directory.join(CA_CERTIFICATE))?);
     }
     write_public_files(key_directory, &deployment, &deployment.verify_root()?)
 }

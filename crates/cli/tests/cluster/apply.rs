@@ -211,6 +211,29 @@ fn an_update_changes_only_what_the_file_changes() {
 }
 
 #[test]
+fn a_private_key_in_a_certificate_file_reaches_no_public_file() {
+    let fixture = apply_examples();
+    let expected_chain = fixture.read_file("1/fullchain.pem");
+    for (certificate_path, key_path) in [
+        ("1/fullchain.pem", "1/privkey.pem"),
+        ("1/keys/ca.crt", "1/keys/ca.key"),
+        ("1/nodes/mirror/node.crt", "1/nodes/mirror/node.key"),
+    ] {
+        fixture.write_file(certificate_path, fixture.read_file(key_path) + &fixture.read_file(certificate_path));
+        fs::set_permissions(fixture.get_path(certificate_path), fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    replace_in_file(&fixture, "1/operator.toml", "privkey.pem", "fullchain.pem");
+    fs::remove_file(fixture.get_path("1/privkey.pem")).unwrap();
+    fixture.run_command("operator apply 1/operator.toml");
+    fixture.run_command("node renew --dir 1/nodes/mirror --keys 1/keys");
+    assert_eq!(fixture.read_file("1/nodes/scan-a/public.crt"), expected_chain);
+    for (path, bytes) in read_files(&fixture.get_path("1")) {
+        let is_public = fs::metadata(&path).unwrap().permissions().mode() & 0o077 != 0;
+        assert!(!is_public || !String::from_utf8_lossy(&bytes).contains("PRIVATE KEY"), "{}", path.display());
+    }
+}
+
+#[test]
 fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
     let fixture = apply_examples();
     write_certificate(&fixture, "1/expired", "*.operator-1.example", 2020);

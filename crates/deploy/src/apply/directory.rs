@@ -17,7 +17,7 @@ use crate::file_names::{
     CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE,
     RELAY_KEY_DIRECTORY, SIGNING_KEY,
 };
-use crate::files::{FileMode, read_text, update_text};
+use crate::files::{FileMode, read_certificates_pem, read_text, update_text};
 use crate::local::Process;
 use crate::{CertificateOptions, Role, RoleConfig, renew_certificate};
 
@@ -60,7 +60,9 @@ impl Directories {
             let (ca_path, deployment_path) = (directory.join(CA_CERTIFICATE), directory.join(DEPLOYMENT));
             let key_directory = self.get_key_directory(plan.role);
             ensure!(
-                !ca_path.exists() || read_text(&ca_path).ok() == read_text(&key_directory.join(CA_CERTIFICATE)).ok(),
+                !ca_path.exists()
+                    || read_certificates_pem(&ca_path).ok()
+                        == read_certificates_pem(&key_directory.join(CA_CERTIFICATE)).ok(),
                 "{} was created with other keys than those in {}",
                 directory.display(),
                 key_directory.display()
@@ -114,7 +116,7 @@ impl Directories {
         let (key_directory, is_new) = (self.get_key_directory(plan.role), !directory.join(NODE_CONFIG).exists());
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let update_file = |name: &str, text: &str, mode: FileMode| update_text(&directory.join(name), text, mode);
-        update_file(CA_CERTIFICATE, &read_text(&key_directory.join(CA_CERTIFICATE))?, FileMode::Public)?;
+        update_file(CA_CERTIFICATE, &read_certificates_pem(&key_directory.join(CA_CERTIFICATE))?, FileMode::Public)?;
         let mut has_new_settings = update_file(DEPLOYMENT, &toml::to_string(deployment)?, FileMode::Public)?;
         if plan.role == Role::Publisher {
             let signing_key = read_text(&key_directory.join(SIGNING_KEY))?;

@@ -18,7 +18,7 @@ use crate::addresses::{
     check_separate_hosts, list_operator_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address,
 };
 use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, DESCRIPTOR};
-use crate::files::{FileMode, read_text, update_text};
+use crate::files::{FileMode, read_certificates_pem, update_text};
 use crate::{OperatorOptions, RoleConfig, RoleOptions, create_operator};
 
 #[derive(Deserialize)]
@@ -166,7 +166,8 @@ fn update_descriptor(key_directory: &Path, options: OperatorOptions) -> Result<O
     if !ca_path.exists() {
         return create_operator(key_directory, options);
     }
-    let (descriptor, path) = (options.into_descriptor(read_text(&ca_path)?)?, key_directory.join(DESCRIPTOR));
+    let (descriptor, path) =
+        (options.into_descriptor(read_certificates_pem(&ca_path)?)?, key_directory.join(DESCRIPTOR));
     let former_id = tpir_files::load_toml::<OperatorDescriptor>(&path)?.id;
     ensure!(
         former_id == descriptor.id,

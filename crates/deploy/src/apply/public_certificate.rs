@@ -9,7 +9,7 @@ use tpir_transport::{Identity, IdentityFiles};
 
 use super::node::NodePlan;
 use crate::addresses::parse_url_host;
-use crate::files::read_text;
+use crate::files::{read_certificates_pem, read_text};
 
 pub(super) struct PublicCertificate {
     pub chain_pem: String,
@@ -22,7 +22,11 @@ impl PublicCertificate {
     pub fn load(files: &IdentityFiles) -> Result<Self> {
         let leaf = Identity::load(files)?.get_leaf_certificate();
         ensure!(!has_certificate_expired(&leaf)?, "{} has expired", files.certificate_file.display());
-        Ok(Self { chain_pem: read_text(&files.certificate_file)?, key_pem: read_text(&files.key_file)?, leaf })
+        Ok(Self {
+            chain_pem: read_certificates_pem(&files.certificate_file)?,
+            key_pem: read_text(&files.key_file)?,
+            leaf,
+        })
     }
 }
 
