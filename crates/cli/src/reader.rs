@@ -28,14 +28,14 @@ pub struct ReaderArguments {
     is_direct: bool,
 }
 
-/// Runs `request` on a new client, passes its output to `report_output`, and lets outstanding requests finish.
+/// Runs `request` on a new client, lets outstanding requests finish, closes the connections and passes the output to `report_output`.
 ///
-/// `request` only fetches rows. Parsing, ranking and printing take a time that depends on the key, and printing blocks
-/// on a full pipe. `report_output` therefore does them on another thread, and the connections close without waiting.
-pub fn run_reader<T: Send>(
+/// `request` only fetches rows. Parsing, ranking and printing take a time that depends on the key. Even on another thread
+/// they could delay a close by taking its core, so they start only when nothing is left to send.
+pub fn run_reader<T>(
     arguments: &ReaderArguments,
     request: impl AsyncFnOnce(&Client) -> T,
-    report_output: impl FnOnce(T) -> Result<ExitCode> + Send,
+    report_output: impl FnOnce(T) -> Result<ExitCode>,
 ) -> Result<ExitCode> {
     let config: ClientConfig = tpir_files::load_config(&arguments.config)?;
     let config = if arguments.is_direct { config.without_relays() } else { config };
@@ -43,28 +43,51 @@ pub fn run_reader<T: Send>(
     let lookup_timeout = Duration::from_secs(arguments.timeout.into());
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };
     let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
-    std::thread::scope(|scope| {
-        let (report_thread, is_config_outdated) = block_on_threads(1, async move {
-            let started_at = Instant::now();
-            let output = request(&client).await;
-            // Closing cancels the outstanding requests. If some never finish, close a whole number of intervals from the start,
-            // so that the time of cancellation does not show when the result verified.
-            let close_deadline =
-                started_at + CLOSE_INTERVAL * (started_at.elapsed().div_duration_f64(CLOSE_INTERVAL) as u32 + 1);
-            let report_thread = scope.spawn(|| report_output(output));
-            _ = timeout_at(close_deadline, client.wait_until_idle()).await;
-            Ok((report_thread, client.is_config_outdated()))
-        })?;
-        let exit_code = report_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        // A refusal has said so already.
-        if is_config_outdated && exit_code != exit_code::REFUSED.into() {
-            eprintln!("warning: {OUTDATED_CONFIG_MESSAGE}");
-        }
-        Ok(exit_code)
-    })
+    let (output, is_config_outdated) = block_on_threads(1, async move {
+        let started_at = Instant::now();
+        let output = request(&client).await;
+        // Closing cancels the outstanding requests. If some never finish, close a whole number of intervals from the start,
+        // so that the time of cancellation does not show when the result verified.
+        let close_deadline =
+            started_at + CLOSE_INTERVAL * (started_at.elapsed().div_duration_f64(CLOSE_INTERVAL) as u32 + 1);
+        _ = timeout_at(close_deadline, client.wait_until_idle()).await;
+        Ok((output, client.is_config_outdated()))
+    })?;
+    let exit_code = report_output(output)?;
+    // A refusal has said so already.
+    if is_config_outdated && exit_code != exit_code::REFUSED.into() {
+        eprintln!("warning: {OUTDATED_CONFIG_MESSAGE}");
+    }
+    Ok(exit_code)
 }
 
 pub fn describe_refusal(refusal: &Refusal) -> String {
     let advice = refusal.retry_after.map(|duration| format!("; retry after {:.1} s", duration.as_secs_f64()));
     format!("refused: {refusal}{}", advice.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use tpir_fixtures::deployment::TestDeployment;
+
+    use super::*;
+
+    #[test]
+    fn the_output_is_reported_only_after_the_connections_have_closed() {
+        let deployment = TestDeployment::generate();
+        let config = deployment.directory.path().join("client.toml");
+        std::fs::write(&config, toml::to_string(&deployment.deployment.to_client_config(None)).unwrap()).unwrap();
+        // Like a connection, this task lasts as long as the runtime.
+        let start_task = async |_: &Client| {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            tokio::spawn(async move { (std::future::pending::<()>().await, sender) });
+            (receiver, std::thread::current().id())
+        };
+        let report_output = |(receiver, runtime_thread): (std::sync::mpsc::Receiver<()>, _)| {
+            assert_eq!(receiver.try_recv(), Err(std::sync::mpsc::TryRecvError::Disconnected));
+            assert_eq!(std::thread::current().id(), runtime_thread);
+            Ok(ExitCode::SUCCESS)
+        };
+        run_reader(&ReaderArguments { config, timeout: 1, is_direct: false }, start_task, report_output).unwrap();
+    }
 }
