@@ -16,12 +16,14 @@ pub const DIRECTORY_BYTES_PER_ROW: f64 = 0.5;
 /// The index's directory, dictionary and vocabulary, which a new reader downloads before its first search.
 pub const INDEX_METADATA_BYTES: f64 = 65e3;
 
-// The next two come from the CPU times of a lookup under "Relays" in docs/performance.md.
+// The next three come from the CPU times of a lookup under "Relays" in docs/performance.md.
 
 /// A scan server's CPU time to open, pad and frame one sealed query: a fifth of the operators' I/O.
-pub const SEALED_QUERY_CPU_SECONDS: f64 = 285e-6;
-/// A relay's CPU time for one lookup or search, without the [`CONNECTION_CPU_SECONDS`] of a new reader.
-pub const RELAY_REQUEST_CPU_SECONDS: f64 = 830e-6;
+pub const SEALED_QUERY_CPU_SECONDS: f64 = 85e-6;
+/// A relay's CPU time for one lookup or search, on an open connection.
+pub const RELAY_REQUEST_CPU_SECONDS: f64 = 200e-6;
+/// A relay's CPU time for a new reader's connection, view and parts.
+pub const RELAY_CONNECTION_CPU_SECONDS: f64 = 450e-6;
 /// The encapsulated key, tag and context of one sealed query.
 pub const SEALING_BYTES: f64 = 1200.0;
 /// The nonce and framing of one answer on a link.

@@ -4,7 +4,7 @@ use serde::Serialize;
 use tpir_pir::QUORUM_SIZE;
 
 use super::costs::{
-    CONNECTION_BYTES, CONNECTION_CPU_SECONDS, ENVELOPE_BYTES, LINK_ENVELOPE_BYTES, RELAY_REQUEST_CPU_SECONDS,
+    CONNECTION_BYTES, ENVELOPE_BYTES, LINK_ENVELOPE_BYTES, RELAY_CONNECTION_CPU_SECONDS, RELAY_REQUEST_CPU_SECONDS,
     SEALING_BYTES, VIEW_BYTES,
 };
 use super::plan::{MAX_CPU_UTILIZATION, Requirements};
@@ -34,7 +34,7 @@ pub fn compute_relay_plan(requirements: Requirements) -> RelayPlan {
     let cold_bytes = CONNECTION_BYTES + VIEW_BYTES + requirements.sum_metadata_bytes();
     let reader_bytes = row_bytes + request_count * ENVELOPE_BYTES + cold_share * cold_bytes;
     let cpu_seconds = request_count * RELAY_REQUEST_CPU_SECONDS
-        + cold_share * CONNECTION_CPU_SECONDS
+        + cold_share * RELAY_CONNECTION_CPU_SECONDS
         + (ingress_bytes + sealed_bytes + reader_bytes) / requirements.network_bytes_per_core_second;
 
     let required_cores = lookups_per_second * cpu_seconds / MAX_CPU_UTILIZATION;
@@ -70,7 +70,7 @@ mod tests {
         assert_eq!(warm.reader_egress_bytes_per_second, 1e4 * (26_176.0 + ENVELOPE_BYTES));
         let cold_bytes = CONNECTION_BYTES + VIEW_BYTES + 100_000.0;
         assert_eq!(cold.egress_bytes_per_lookup - warm.egress_bytes_per_lookup, cold_bytes);
-        let expected_cores = 1e4 * (CONNECTION_CPU_SECONDS + cold_bytes / 1e9) / 0.75;
+        let expected_cores = 1e4 * (RELAY_CONNECTION_CPU_SECONDS + cold_bytes / 1e9) / 0.75;
         assert!((cold.required_cores - warm.required_cores - expected_cores).abs() < 1e-6, "{cold:?}");
         assert!((0.0..8.0).contains(&(8.0 * f64::from(cold.host_count) - cold.required_cores)), "{cold:?}");
     }
