@@ -2,6 +2,7 @@
 
 pub mod advice;
 pub mod browser_url;
+pub mod bulk_share;
 mod codec;
 pub mod declaration;
 pub mod deployment;

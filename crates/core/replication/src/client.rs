@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::time::error::Elapsed;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tpir_protocol::bulk_share::BULK_SHARE_HEADER;
 use tpir_protocol::replication::{
     ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion,
     EvidenceReply, GROUP_HEADER, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES,
@@ -20,7 +21,7 @@ use tpir_table::{GENESIS_VERSION, Hash, TableError, Transition, VersionRecord};
 use tpir_transport::{FrameStream, HttpClient, NetError, read_body};
 
 use crate::source::MAX_HEAD_WAIT;
-use crate::{Evidence, HeadReply, Position, TransferPriority, VersionsReply, run_blocking};
+use crate::{BulkShares, Evidence, HeadReply, Position, TransferPriority, VersionsReply, run_blocking};
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HEAD_REPLY_BYTES: usize = 1024;
@@ -90,11 +91,18 @@ pub struct SourceClient {
     tolerance: Tolerance,
     http: HttpClient,
     token: Arc<Mutex<Option<u64>>>,
+    /// Those of the caller's scan servers. Only a mirror has any.
+    bulk_shares: Arc<BulkShares>,
 }
 
 impl SourceClient {
     pub fn new(http: HttpClient) -> Self {
-        Self { tolerance: Tolerance::TRUSTED, http, token: Arc::default() }
+        Self { tolerance: Tolerance::TRUSTED, http, token: Arc::default(), bulk_shares: Arc::default() }
+    }
+
+    /// Returns a client that states the lowest of `bulk_shares` in its head requests, and paces drafts by it.
+    pub fn with_bulk_shares(self, bulk_shares: Arc<BulkShares>) -> Self {
+        Self { bulk_shares, ..self }
     }
 
     /// Returns a client on the same connection. The default is [`Tolerance::TRUSTED`].
@@ -206,11 +214,12 @@ impl SourceClient {
     async fn request_frames(&self, path: &str, body: Bytes) -> Result<TimedFrames, PullError> {
         let budget = self.tolerance.get_timeout();
         let frames = timeout(budget, self.http.post_streaming(path, body, MAX_SNAPSHOT_FRAME_BYTES)).await??;
-        Ok(TimedFrames { frames, tolerance: self.tolerance, budget })
+        Ok(TimedFrames { frames, tolerance: self.tolerance, budget, bulk_shares: self.bulk_shares.clone() })
     }
 
     async fn send_head_request(&self, request: HeadRequest) -> Result<HeadReply, PullError> {
-        let mut builder = Request::post(HEAD_PATH);
+        let bulk_share = self.bulk_shares.get_lowest_share(0, Instant::now());
+        let mut builder = Request::post(HEAD_PATH).header(BULK_SHARE_HEADER, u16::from(bulk_share.get_percent()));
         if let Some(version) = request.acknowledged_version {
             builder = builder.header(ACKNOWLEDGED_VERSION_HEADER, version);
         }
@@ -307,6 +316,7 @@ struct TimedFrames {
     frames: FrameStream,
     tolerance: Tolerance,
     budget: Duration,
+    bulk_shares: Arc<BulkShares>,
 }
 
 impl TimedFrames {
@@ -317,6 +327,12 @@ impl TimedFrames {
     ) -> Result<StagedTable, PullError> {
         while !import.is_complete() {
             let frame = self.read_frame().await?;
+            if let TransferPriority::Background = priority {
+                let pause = self.bulk_shares.get_lowest_share(0, Instant::now()).compute_draft_pause(frame.len());
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+            }
             import = priority.run_step(move || import.push_frame(&frame)).await?;
         }
         Ok(run_blocking(move || import.finish()).await?)

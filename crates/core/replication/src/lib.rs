@@ -1,6 +1,7 @@
 //! Both ends of [`tpir_protocol::replication`], shared by publishers and mirrors.
 
 mod background;
+mod bulk_shares;
 mod client;
 mod draft_follower;
 mod draft_readiness;
@@ -15,6 +16,7 @@ mod source;
 mod store_opening;
 
 pub use background::{TransferPriority, create_background_pool};
+pub use bulk_shares::BulkShares;
 pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance, store_acknowledgment};
 pub use draft_follower::DraftFollower;
 pub use draft_readiness::DraftReadiness;

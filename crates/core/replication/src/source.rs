@@ -17,7 +17,8 @@ use futures::{FutureExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_protocol::bulk_share::BulkShare;
 use tpir_protocol::replication::{
     ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DETECTS_COPIES_HEADER, DRAFT_PATH, DraftOrder, DraftRequest,
     EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH,
@@ -30,7 +31,7 @@ use tpir_table::{Acknowledgment, ManifestSigner, ManifestVerifier};
 
 use crate::http::{MAX_REQUEST_BYTES, RouteError, create_table_body};
 use crate::receipts::{Receipt, Receipts, TokenClock};
-use crate::{HeadReply, Position, SourceStatus, TransferPriority, VersionsReply, run_blocking};
+use crate::{BulkShares, HeadReply, Position, SourceStatus, TransferPriority, VersionsReply, run_blocking};
 
 /// Well below the receipt lifetime, so that an idle mirror renews its receipt in time.
 pub(crate) const MAX_HEAD_WAIT: Duration = Duration::from_secs(1);
@@ -47,6 +48,7 @@ struct Shared {
     draft_order: Mutex<Option<DraftOrder>>,
     clock: TokenClock,
     receipts: watch::Sender<Receipts>,
+    bulk_shares: BulkShares,
     /// Has every organisation, and no entry for anonymous clients.
     peers: HashMap<PeerIdentity, Peer>,
 }
@@ -72,6 +74,7 @@ impl Source {
             draft_order: Mutex::default(),
             clock: TokenClock::new(),
             receipts: watch::Sender::default(),
+            bulk_shares: BulkShares::default(),
             peers: identities.map(|identity| (identity, Peer::default())).collect(),
         }))
     }
@@ -91,6 +94,11 @@ impl Source {
     /// Sets [`HeadReply::draft_order`].
     pub fn set_draft_order(&self, order: Option<DraftOrder>) {
         *self.0.draft_order.lock() = order;
+    }
+
+    /// Returns the third-lowest share that the operators state. Lookups can avoid two, and two liars cannot slow edits.
+    pub fn get_bulk_share(&self) -> BulkShare {
+        self.0.bulk_shares.get_lowest_share(OPERATOR_COUNT - QUORUM_SIZE, Instant::now())
     }
 
     /// Returns the version of each operator's current receipt, in operator order.
@@ -178,6 +186,7 @@ async fn serve_head(
     let Shared { store, clock, get_status, .. } = &*source.0;
     if let Some(expires_at) = request.token.and_then(|token| clock.get_expiry(token)) {
         if let PeerIdentity::Operator(operator) = identity {
+            source.0.bulk_shares.record_request(operator.get().into(), &headers, Instant::now());
             source.record_receipt(operator, &request, expires_at).await;
         }
         // With an old token, the sender needs a new one at once to keep its receipt current.

@@ -12,7 +12,8 @@ use tokio::time::sleep;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_protocol::replication::GroupDescription;
 use tpir_replication::{
-    DraftFollower, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking, store_acknowledgment,
+    BulkShares, DraftFollower, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking,
+    store_acknowledgment,
 };
 use tpir_server_runtime::{Node, PeerIdentity};
 use tpir_transport::HttpClient;
@@ -56,6 +57,7 @@ pub(crate) fn spawn_followers(
     sources: Vec<(PeerIdentity, HttpClient)>,
     replica: Arc<Replica>,
     group: Arc<PublisherGroup>,
+    bulk_shares: Arc<BulkShares>,
     metrics: Metrics,
 ) -> JoinSet<()> {
     let drafts = DraftFollower::new(replica.store.clone());
@@ -75,7 +77,7 @@ pub(crate) fn spawn_followers(
         Follower {
             shared: shared.clone(),
             source,
-            client: SourceClient::new(http.clone()),
+            client: SourceClient::new(http.clone()).with_bulk_shares(bulk_shares.clone()),
             http,
             versions_tolerance: get_initial_versions_tolerance(source),
             snapshot_demand: None,

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tpir_migration::{follow_repeated_migration, open_mirror_store};
-use tpir_replication::{Evidence, Source, SourceStatus, retry_until_key_is_known, run_blocking};
+use tpir_replication::{BulkShares, Evidence, Source, SourceStatus, retry_until_key_is_known, run_blocking};
 use tpir_server_runtime::Node;
 use tpir_store::{StoreOptions, locate_high_water_mark};
 
@@ -72,9 +72,11 @@ pub async fn run(config: Config) -> Result<()> {
             })
         }
     });
-    let _followers = follower::spawn_followers(sources, replica.clone(), group.clone(), metrics);
+    let bulk_shares = Arc::<BulkShares>::default();
+    let _followers = follower::spawn_followers(sources, replica.clone(), group.clone(), bulk_shares.clone(), metrics);
+    let feed_router = feed::build_router(&node, operator, replica, scan_servers, bulk_shares);
     tokio::select! {
-        result = node.serve(source.build_router().merge(feed::build_router(&node, operator, replica, scan_servers))) => result,
+        result = node.serve(source.build_router().merge(feed_router)) => result,
         error = store.wait_for_failure() => Err(error.into()),
         error = group.wait_for_failure() => Err(error),
     }

@@ -110,6 +110,7 @@ impl Dispatcher {
     pub fn record_answer(&self, received_at: Instant, now: Instant) {
         self.metrics.query_duration.observe((now - received_at).as_secs_f64());
         self.local.admission.record_answer(now - received_at, now);
+        self.local.bulk_throttle.lock().record_answer(now - received_at, now);
     }
 
     fn list_shards(&self) -> impl Iterator<Item = Shard> {

@@ -9,6 +9,7 @@ use axum::http::Request;
 use futures::future::select_all;
 use tokio::time::sleep;
 use tpir_device::DeviceError;
+use tpir_protocol::bulk_share::BULK_SHARE_HEADER;
 use tpir_protocol::feed::{
     DRAFT_ONLY_HEADER, MANIFEST_HEADER, POLL_PATH, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER, VersionDelta,
 };
@@ -181,6 +182,7 @@ impl Feed {
         };
         let mirror = self.loader.mirror.get_client();
         let mut builder = Request::post(POLL_PATH)
+            .header(BULK_SHARE_HEADER, u16::from(self.local.get_bulk_share().get_percent()))
             .header(TABLE_ID_HEADER, manifest.table_id.to_string())
             .header(MANIFEST_HEADER, hex::encode(manifest.signed().as_bytes()));
         if self.local.table.borrow().is_none() {

@@ -12,7 +12,7 @@ use tpir_protocol::{decode, encode};
 use tpir_scan_engine::{Engine, MatrixVersion, MatrixWriter};
 use tpir_table::{Hash, ManifestVerifier, MatrixId, PerMatrix, VerifiedManifest};
 
-use crate::local::Layout;
+use crate::local::{Layout, LocalShard};
 use crate::mirror_link::MirrorLink;
 use crate::version::Version;
 
@@ -53,6 +53,7 @@ impl fmt::Display for OversizedVersion {
 
 pub(crate) struct LayoutLoader {
     pub mirror: Arc<MirrorLink>,
+    pub local: Arc<LocalShard>,
     pub operator: OperatorId,
     pub shard: Shard,
     pub verifier: ManifestVerifier,
@@ -84,8 +85,12 @@ impl LayoutLoader {
             let mut loader = self.engine.create_matrix(self.operator, target);
             loader.check_memory().with_context(|| OversizedVersion(newest.manifest.clone()))?;
             while !loader.is_complete() {
-                let frame = frames.try_next().await?;
-                loader.load_chunk(frame.context("the load stream ended early")?).await?;
+                let frame = frames.try_next().await?.context("the load stream ended early")?;
+                let pause = self.local.get_bulk_share().compute_draft_pause(frame.len());
+                loader.load_chunk(frame).await?;
+                if draft_hash.is_some() && !pause.is_zero() {
+                    tokio::time::sleep(pause).await;
+                }
             }
             writers.push(loader.finish().await?);
         }

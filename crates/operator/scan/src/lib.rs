@@ -4,6 +4,7 @@
 
 mod admission;
 mod balance;
+mod bulk_throttle;
 mod config;
 mod device;
 mod directory_log;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tpir_protocol::bulk_share::BulkShare;
 use tpir_protocol::feed::Shard;
 use tpir_protocol::lookup::{MetadataReply, MetadataRequest, QueryRequest, Refusal};
 use tpir_protocol::peer::ReplicaLoad;
@@ -14,6 +16,7 @@ use tpir_table::{Hash, LayoutId, PerMatrix};
 
 use crate::admission::Admission;
 use crate::balance::Balancer;
+use crate::bulk_throttle::BulkThrottle;
 use crate::lease::Timestamp;
 use crate::query::Query;
 use crate::served_versions::ServedVersions;
@@ -53,9 +56,14 @@ pub(crate) struct LocalShard {
     pub table: watch::Sender<Option<LoadedTable>>,
     pub admission: Admission,
     pub balance: Balancer,
+    pub bulk_throttle: Mutex<BulkThrottle>,
 }
 
 impl LocalShard {
+    pub fn get_bulk_share(&self) -> BulkShare {
+        self.bulk_throttle.lock().get_share(Instant::now())
+    }
+
     pub fn read_table<T>(&self, read: impl FnOnce(&LoadedTable) -> T) -> Option<T> {
         self.table.borrow().as_ref().map(read)
     }

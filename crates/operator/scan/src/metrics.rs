@@ -28,6 +28,7 @@ pub(crate) struct Metrics {
     pub queries_in_progress: Gauge,
     pub matrix_bytes: Gauge,
     pub delta_bytes: Gauge,
+    pub bulk_share_percent: Gauge,
 }
 
 impl Metrics {
@@ -68,6 +69,10 @@ impl Metrics {
             ),
             matrix_bytes: register_gauge("scan_matrix_bytes", "Size of this shard's matrix"),
             delta_bytes: register_gauge("scan_delta_bytes", "Size of the row deltas kept for older versions"),
+            bulk_share_percent: register_gauge(
+                "scan_bulk_share_percent",
+                "The share of the full rate of releases and relayouts that this server can take",
+            ),
         }
     }
 

@@ -16,6 +16,7 @@ use tpir_server_runtime::{LinkHandler, LoadController, Node};
 
 use crate::admission::Admission;
 use crate::balance::Balancer;
+use crate::bulk_throttle::BulkThrottle;
 use crate::config::{Config, ScanSettings};
 use crate::device::DeviceSelection;
 use crate::dispatch::Dispatcher;
@@ -99,7 +100,8 @@ async fn serve(
     let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
     let admission = Admission::new(node.load_controller().clone(), max_memory_bytes, Instant::now());
     let balance = Balancer::new(settings.target_pass_duration, Instant::now());
-    let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
+    let bulk_throttle = Mutex::new(BulkThrottle::new(settings.target_pass_duration, Instant::now()));
+    let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance, bulk_throttle });
     let (operator, state_files) = (node.get_operator_id()?, StateFiles::locate(&config.node.deployment_file));
     node.get_root_state().attach_cache_file(state_files.root_file.clone())?;
     tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
@@ -109,6 +111,7 @@ async fn serve(
     let mirror = Arc::new(MirrorLink::new(node.clone(), operator, scan.mirror_address));
     let loader = LayoutLoader {
         mirror: mirror.clone(),
+        local: local.clone(),
         operator,
         shard: scan.shard,
         verifier: node.verifier().clone(),
@@ -191,6 +194,7 @@ fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<En
 }
 
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
+    metrics.bulk_share_percent.set(local.get_bulk_share().get_percent().into());
     metrics.set_device(local.read_table(LoadedTable::get_device_name));
     let loaded = local.read_table(|table| {
         metrics.version.set(table.window.newest().manifest.version as i64);

@@ -16,6 +16,7 @@ pub struct Metrics {
     pub term: Gauge,
     pub version: Gauge,
     pub open_edit_requests: Gauge,
+    pub bulk_share_percent: Gauge,
     pub history_bytes: Gauge,
     pub history_missing_requests: Gauge,
     pub table_damage: Counter,
@@ -41,6 +42,10 @@ impl Metrics {
             term: add_gauge("publisher_term", "The Raft term, which rises with every election"),
             version: add_gauge("publisher_version", "The newest version in this replica's store; 0 without a table"),
             open_edit_requests: add_gauge("publisher_open_edit_requests", "Edits that are queued or await receipts"),
+            bulk_share_percent: add_gauge(
+                "publisher_bulk_share_percent",
+                "The share of edits.max_changed_bytes_per_second that the operators' load last allowed this leader",
+            ),
             history_bytes: add_gauge("publisher_history_bytes", "The size that history.max_bytes limits"),
             history_missing_requests: add_gauge(
                 "publisher_history_missing_requests",

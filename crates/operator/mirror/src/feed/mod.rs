@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::{LOAD_PATH, POLL_PATH, Shard};
 use tpir_protocol::sealing::SEALING_KEY_PATH;
+use tpir_replication::BulkShares;
 use tpir_replication::http::{MAX_REQUEST_BYTES, RouteError};
 use tpir_server_runtime::{Node, PeerIdentity};
 
@@ -28,6 +29,7 @@ pub(crate) fn build_router(
     operator: OperatorId,
     replica: Arc<Replica>,
     scan_servers: Arc<ScanServers>,
+    bulk_shares: Arc<BulkShares>,
 ) -> Router {
     let announcer = KeyAnnouncer::new(operator, node.identity().clone(), node.verifier().clone());
     Router::new()
@@ -35,13 +37,14 @@ pub(crate) fn build_router(
         .route(LOAD_PATH, post(load::serve_load))
         .route(POLL_PATH, post(poll::serve_poll))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .with_state(Arc::new(Feed { operator, replica, scan_servers, deltas: Mutex::default() }))
+        .with_state(Arc::new(Feed { operator, replica, scan_servers, bulk_shares, deltas: Mutex::default() }))
 }
 
 struct Feed {
     operator: OperatorId,
     replica: Arc<Replica>,
     scan_servers: Arc<ScanServers>,
+    bulk_shares: Arc<BulkShares>,
     deltas: Mutex<DeltaCache>,
 }
 

@@ -43,6 +43,7 @@ pub(super) async fn serve_poll(
         return Err(RouteError::InvalidRequest(format!("the key of version {} is retired", request.version)));
     }
     feed.scan_servers.record_poll(&request, !headers.contains_key(DRAFT_ONLY_HEADER), Instant::now());
+    feed.bulk_shares.record_request(request.instance_id, &headers, Instant::now());
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
     tokio::select! {
         _ = positions.wait_for(|head| head.is_some_and(|head| head.version > request.version)) => {}

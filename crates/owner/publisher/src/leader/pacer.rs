@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tpir_protocol::bulk_share::BulkShare;
+
 use crate::config::EditSettings;
 use crate::session::RequestClass;
 
@@ -22,6 +24,8 @@ pub struct Pacer {
     interactive_bytes: TokenBucket,
     /// Charged for all requests, and limits bulk requests.
     total_bytes: TokenBucket,
+    /// The rate of `total_bytes` at the full share.
+    max_bytes_per_second: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +52,15 @@ impl Pacer {
             request_weight: versions_per_second / f64::from(settings.sequential_edits_per_second.get()),
             interactive_bytes: TokenBucket::new(settings.max_interactive_bytes_per_second.get() as f64, now),
             total_bytes: TokenBucket::new(bytes_per_second, now),
+            max_bytes_per_second: bytes_per_second,
         }
+    }
+
+    /// Scales the rate of bulk requests, and with it the size of their versions.
+    pub fn set_bulk_share(&mut self, share: BulkShare, now: Instant) {
+        // The time until now refills the bucket at the previous rate.
+        self.total_bytes.charge(0.0, now);
+        self.total_bytes.tokens_per_second = self.max_bytes_per_second * share.get_fraction();
     }
 
     /// Returns the time until a version may include a request of `class`.
@@ -111,12 +123,13 @@ mod tests {
     use super::*;
 
     /// Returns the versions and each class's bytes per second when the queues of `classes` are never empty.
-    fn simulate_backlog(classes: &[RequestClass], request_bytes: usize) -> (f64, [f64; 2]) {
+    fn simulate_backlog(classes: &[RequestClass], request_bytes: usize, share: BulkShare) -> (f64, [f64; 2]) {
         const SECONDS: u64 = 1000;
         let start = Instant::now();
         let (mut pacer, mut now) = (Pacer::new(&EditSettings::default(), start), start);
         let (mut version_count, mut totals) = (0.0, [0.0; 2]);
         while now < start + Duration::from_secs(SECONDS) {
+            pacer.set_bulk_share(share, now);
             let mut bytes = [0; 2];
             for &class in classes {
                 let budget = pacer.compute_budget(class, now);
@@ -144,7 +157,7 @@ mod tests {
     #[test]
     fn a_backlog_runs_at_the_configured_rates() {
         for request_bytes in [12_000, 3_000_000, 40_000_000] {
-            let (version_rate, [_, byte_rate]) = simulate_backlog(&[Bulk], request_bytes);
+            let (version_rate, [_, byte_rate]) = simulate_backlog(&[Bulk], request_bytes, BulkShare::FULL);
             assert!(version_rate < 5.01, "{version_rate}");
             assert!((31.5e6..32.1e6).contains(&byte_rate), "{byte_rate}");
         }
@@ -166,8 +179,17 @@ mod tests {
     }
 
     #[test]
+    fn the_operators_share_scales_only_bulk_requests() {
+        let share = BulkShare::from_percent(25);
+        let (_, [_, bulk_rate]) = simulate_backlog(&[Bulk], 100_000, share);
+        assert!((7.9e6..8.1e6).contains(&bulk_rate), "{bulk_rate}");
+        let (_, [interactive_rate, bulk_rate]) = simulate_backlog(&[Interactive, Bulk], 100_000, share);
+        assert!(interactive_rate > 63.9e6 && bulk_rate > 0.75e6, "{interactive_rate}, {bulk_rate}");
+    }
+
+    #[test]
     fn neither_class_starves_the_other() {
-        let (_, [interactive_rate, bulk_rate]) = simulate_backlog(&[Interactive, Bulk], 100_000);
+        let (_, [interactive_rate, bulk_rate]) = simulate_backlog(&[Interactive, Bulk], 100_000, BulkShare::FULL);
         assert!((63.9e6..64.1e6).contains(&interactive_rate), "{interactive_rate}");
         assert!((3.0e6..3.3e6).contains(&bulk_rate), "{bulk_rate}");
     }

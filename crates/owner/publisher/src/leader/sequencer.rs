@@ -132,6 +132,9 @@ impl Sequencer<'_> {
             {
                 self.replica.wait_for_receipts(oldest_version).await;
             }
+            let bulk_share = self.replica.source.get_bulk_share();
+            self.pacer.set_bulk_share(bulk_share, Instant::now());
+            self.replica.metrics.bulk_share_percent.set(bulk_share.get_percent().into());
             let version = self.head.version + 1;
             let is_preparing = self.preparation.is_running();
             tokio::select! {

@@ -3,6 +3,7 @@
 mod activity;
 mod adoption;
 mod bulk_requests;
+mod bulk_share;
 mod credentials;
 mod disk;
 mod edits;
