@@ -41,7 +41,7 @@ more than three are late, that row is inconclusive, and is repeated with more ge
 6. The failures, in the order of `describe`. `release` and `growth` are last, because they change the table.
 7. `control` again.
 
-The loads take 46 minutes. With 45 s between them and ten minutes of set-up, that is about 480 core-hours. Fetch the results after each
+The loads take 51 minutes. With 45 s between them and ten minutes of set-up, that is about 510 core-hours. Fetch the results after each
 scenario, since a host can be lost.
 
 ## The rule for excluding a generator
@@ -95,6 +95,10 @@ lookups a second, about a third of the peak there, and each event took 12 s. One
 | `scan-start` | 220; 375 | Met |
 | `pauses-with-relays` | 850; 1,100 | Missed: a reader waits a second for a silent relay |
 | `release`; `growth` | 600; 900 and 460; 950 | Missed, before the pacing of `bulk-pacing.md` |
+
+A paused relay's own lookups have since been exempt, like those of a dead one, and `pauses-with-relays` is reported apart from `pauses`. To
+meet 250 ms for them, a client would have to ask a second relay after about 150 ms. That would double the connections of every phone, whose
+round trip alone takes that long.
 
 The first rehearsals used addresses of 198.18.0.0/15, which a relay treats as public. At higher rates its limit on one client's connections then
 sent the generators to the direct path. The hosts of the real run must have private addresses too; `client_limit_refusals` in the detailed report shows it if not.

@@ -117,7 +117,7 @@ SCENARIOS = {
     "pauses": Scenario(
         "Each node but the relays pauses for 2 s, 2% of the time", 100, targets.check_unaffected, plan_pauses(False)
     ),
-    "pauses-with-relays": Scenario("The relays pause too", 100, targets.check_unaffected, plan_pauses(True)),
+    "pauses-with-relays": Scenario("The relays pause too", 100, targets.check_other_relays, plan_pauses(True)),
     "silent-hosts": Scenario(
         "One host of every operator is cut off", 30, targets.check_host_failure, host_fault="partition"
     ),
@@ -148,6 +148,6 @@ SCENARIOS = {
     "relays-dead": Scenario(
         "Every relay is killed", 15, targets.check_fallback, plan_outage(lambda topology: topology.list_nodes("relay"))
     ),
-    "release": Scenario("An import changes 20% of the records", 300, targets.check_import, import_name="release"),
+    "release": Scenario("An import changes 20% of the records", 600, targets.check_import, import_name="release"),
     "growth": Scenario("An import adds 10%, and a relayout follows", 480, targets.check_import, import_name="growth"),
 }

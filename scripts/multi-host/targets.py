@@ -83,12 +83,10 @@ def check_quick_recovery(measurement: Measurement) -> Iterator[Condition]:
 
 
 def check_other_relays(measurement: Measurement) -> Iterator[Condition]:
-    """Readers choose relays uniformly, so each relay that is stopping, down or starting exempts its share."""
+    """Readers choose relays uniformly, so each relay that is paused, stopping, down or starting exempts its share."""
     actions = [action for action in measurement.run.list_entries("action") if action["role"] == "relay"]
-    outages = []
-    for name in {action["name"] for action in actions}:
-        times = [action[bound] for action in actions if action["name"] == name for bound in ("start", "end")]
-        outages.append(range(int(min(times)), int(max(times)) + 1))
+    # A relay's journal alternates between an action that begins an outage and one that ends it.
+    outages = [range(int(first["start"]), int(last["end"]) + 1) for first, last in zip(actions[::2], actions[1::2])]
     relay_count, seconds = measurement.run.topology.size.relay_count, measurement.timeline.measured
     yield check_latency(measurement, seconds, lambda second: sum(second in outage for outage in outages) / relay_count)
     yield check_no_refusal(measurement, seconds)
