@@ -17,3 +17,11 @@ for (const id of ["clear", "share"]) getElement(id).hidden = true;
 drawGuide({ key, record, notice: formatMessage("preview") }, renderer, (linkedKey) => {
   alert(`${formatMessage("keyLabel")}: ${linkedKey}`);
 });
+
+// The author is told which CSS has caused the frames.
+const framedElements = document.querySelectorAll<HTMLElement>('[data-unstyled]:not([data-unstyled=""])');
+const unsupportedStyles = new Set(Array.from(framedElements, ({ dataset }) => dataset.unstyled));
+for (const style of unsupportedStyles) {
+  const code = Object.assign(document.createElement("code"), { textContent: style });
+  document.querySelector(".style-notice")?.append(document.createElement("br"), code);
+}

@@ -9,7 +9,7 @@ import { describeInBrowsers } from "./support/deployment.js";
 
 const AMBIGUOUS_GUIDE = "# جرعة\n\nالأدرينالين 1 : 1000 فقط\n";
 const STYLED_GUIDE =
-  '<style>.a { vertical-align: super }</style><p>10<span class="a">9</span>, 5 <span style="font-family: Symbol">m</span>g';
+  '<style>.a { vertical-align: super }</style><p>10<span class="a">9</span>, 5 <span style="font-family: Symbol">m</span>g<h2 style="color: red; float: left">Adult</h2><h2>Child</h2>';
 const WARNING_PATTERN =
   /warning: "[\w.]+", line 3: "1 : 1000" can be read from either end.*\nwarning: .*<span dir="ltr">/;
 
@@ -54,7 +54,12 @@ describe("an author's checks", () => {
       test("preview reads the styles of a record, which the page's policy does not apply", async () => {
         const reader = getReader();
         await reader.page.goto(htmlPreview.url);
-        assert.equal(await reader.getText("#guide-text"), "109, 5 μg");
+        assert.equal(await reader.getText("#guide-text p:not(.style-notice)"), "109, 5 μg");
+        assert.deepEqual(await reader.listTexts(".style-notice code"), ["float: left"]);
+        const colors = await reader.page.$$eval("[data-rank]", (headings) =>
+          headings.map((heading) => getComputedStyle(heading).color),
+        );
+        assert.equal(new Set(colors).size, 2);
         assert.deepEqual(await reader.listTexts("#guide-text sup"), ["9"]);
         // Browsers report the styles of the sanitizer's document.
         for (const error of reader.errors.splice(0)) assert.match(error, /style-src/);

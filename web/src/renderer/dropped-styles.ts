@@ -1,19 +1,12 @@
-// Keeps a dropped style from changing a value. A style with a structural equivalent becomes that element. Where any other
-// style changes inside a number or its unit, the reader sees U+FFFD.
+// Keeps a dropped style from changing a value. Where a style that has no structural equivalent changes inside a number or
+// its unit, the reader sees U+FFFD.
 
 import { REPLACEMENT_CHARACTER } from "./characters.js";
+import { convertStyles } from "./converted-styles.js";
 import type { TextRange } from "./grammar.js";
 import { applyEdits, INLINE_SELECTOR, readInlineText } from "./inline-text.js";
-import type { ElementStyle } from "./styles.js";
+import type { ElementStyles } from "./styles.js";
 
-export type ElementStyles = WeakMap<Element, ElementStyle>;
-
-/** These fonts draw another character than the stored one. */
-const SYMBOL_FONT_PATTERN = /^["']?(symbol(?: ?mt)?|w[ie](?:ng|b)dings[ \d]*|zapf ?dingbats|mt extra)["']?(?:,|$)/i;
-/** The stored characters of the Symbol font, and what it draws for each. */
-const SYMBOL_CODES = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz£³´·¸¹»®¬¯";
-const SYMBOL_GLYPHS = "ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖαβχδεφγηιϕκλμνοπθρστυϖωξψζ≤≥×•÷≠≈→←↓";
-const UNCHANGED_SYMBOL_PATTERN = /[\s!#%&(-?[\]_{|}°±]/;
 /** These properties can set an element apart even from a neighbour with the same style. */
 const BOX_PROPERTY_PATTERN = /^(?:display|float|position|margin|padding|border|(?:min-)?width)/;
 /** A digit and what separates it from the next one of its number or range. */
@@ -21,46 +14,10 @@ const DIGIT_PAIR_PATTERN = /\p{N}(?:[^\s\p{L}\p{N}\ufffc]{0,3}(?=\p{N})|[^\S\n](
 /** Captures a digit, and the letters of the unit after it. */
 const UNIT_PATTERN = /(\p{N}[^\S\n]*)([\p{LC}/]{2,})/gu;
 
-/** Returns whether a style hides its element. */
-export function isHiddenByStyle({ declaration }: ElementStyle): boolean {
-  const isTransparent = declaration.opacity === "0";
-  return declaration.display === "none" || /hidden|collapse/.test(declaration.visibility) || isTransparent;
-}
-
 /** `body` must be sanitized. */
 export function replaceStyles(body: HTMLElement, styles: ElementStyles): void {
-  convertStyles(body, styles, "", false);
+  convertStyles(body.parentElement ?? body, styles);
   for (const block of [body, ...body.querySelectorAll(`:not(${INLINE_SELECTOR})`)]) markStyleChanges(block, styles);
-}
-
-/** `font` and `isStruck` are inherited. */
-function convertStyles(element: Element, styles: ElementStyles, font: string, isStruck: boolean): void {
-  const { fontFamily, textDecorationLine, verticalAlign, fontVariantPosition } = styles.get(element)?.declaration ?? {};
-  if (fontFamily && fontFamily !== "inherit") font = SYMBOL_FONT_PATTERN.exec(fontFamily)?.[1] ?? "";
-  // A font whose characters are converted is no longer a dropped style.
-  if (font) styles.get(element)?.declaration.removeProperty("font-family");
-  if (textDecorationLine?.includes("line-through") && !element.matches("s, del")) isStruck = true;
-  for (const node of [...element.childNodes]) {
-    if (node instanceof Element) convertStyles(node, styles, font, isStruck);
-    else if (node instanceof Text && node.data.trim()) {
-      if (font) node.data = node.data.replace(/[!-\u00ff\uf020-\uf0ff]/g, (code) => convertSymbol(code, font));
-      if (isStruck) element.insertBefore(element.ownerDocument.createElement("s"), node).append(node);
-    }
-  }
-  const position = [verticalAlign, fontVariantPosition].find((value) => value === "super" || value === "sub");
-  if (position && element.matches(`${INLINE_SELECTOR}:not(sub, sup)`)) {
-    const wrapper = element.ownerDocument.createElement(position.slice(0, 3));
-    wrapper.append(...element.childNodes);
-    element.append(wrapper);
-  }
-}
-
-/** Word stores a symbol either as its code, or as that code plus 0xF000. */
-function convertSymbol(storedCode: string, font: string): string {
-  const code = String.fromCharCode(storedCode.charCodeAt(0) & 0xff);
-  if (/\s/.test(code)) return code;
-  if (!/^symbol/i.test(font)) return REPLACEMENT_CHARACTER;
-  return SYMBOL_GLYPHS[SYMBOL_CODES.indexOf(code)] ?? UNCHANGED_SYMBOL_PATTERN.exec(code)?.[0] ?? REPLACEMENT_CHARACTER;
 }
 
 function markStyleChanges(block: Element, styles: ElementStyles): void {

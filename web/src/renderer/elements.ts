@@ -13,7 +13,11 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
 /** Replaces `element` with a `tag` element that has its children and attributes. */
 export function renameElement(element: Element, tag: string): HTMLElement {
   const replacement = element.ownerDocument.createElement(tag);
-  for (const { name, value } of element.attributes) replacement.setAttribute(name, value);
+  for (const { name, value } of element.attributes) {
+    // The page's policy forbids `style` attributes.
+    if (name === "style") replacement.style.cssText = value;
+    else replacement.setAttribute(name, value);
+  }
   while (element.firstChild) replacement.append(element.firstChild);
   element.replaceWith(replacement);
   return replacement;

@@ -1,10 +1,18 @@
 // Turns HTML, also that of Markdown, into elements that run no script and request nothing.
 
-import { isHiddenByStyle, replaceStyles } from "./dropped-styles.js";
+import { isHiddenByStyle } from "./converted-styles.js";
+import { replaceStyles } from "./dropped-styles.js";
 import { createElement, renameElement } from "./elements.js";
 import { isExternalUrl, markLink } from "./links.js";
 import type { RendererMessages } from "./options.js";
-import { createNotice, droppedStyles, REPLACED_TAGS, sanitizeHtml, unstyledElements } from "./sanitizer.js";
+import {
+  createNotice,
+  droppedStyles,
+  END_MARKER_SELECTOR,
+  REPLACED_TAGS,
+  sanitizeHtml,
+  unstyledElements,
+} from "./sanitizer.js";
 import { renderText } from "./text.js";
 
 /** The classes that markdown.ts writes. */
@@ -15,13 +23,13 @@ const END_MARKER = '<hr class="tpir-end-of-record" hidden>';
 
 export function renderHtml(html: string, messages: RendererMessages): HTMLElement {
   const body = sanitizeHtml(html + END_MARKER);
-  const endMarker = body.querySelector("hr.tpir-end-of-record");
+  const endMarker = body.querySelector(END_MARKER_SELECTOR);
   if (endMarker) endMarker.remove();
   else if (!body.lastElementChild?.matches("bdi.omitted")) body.append(createNotice(body.ownerDocument));
   for (const element of body.querySelectorAll("*")) replaceHiddenContent(element);
   replaceStyles(body, droppedStyles);
-  for (const element of [body, ...body.querySelectorAll("*")]) {
-    if (unstyledElements.has(element) && element.textContent?.trim()) element.toggleAttribute("data-unstyled", true);
+  for (const element of [body, ...body.querySelectorAll<HTMLElement>("*")]) {
+    if (unstyledElements.has(element) && element.textContent?.trim()) element.dataset.unstyled ??= "";
   }
   // An image starts to load when the page's document adopts it, so these steps come first.
   for (const element of body.querySelectorAll(":not(img)[src], :not(a)[href]")) {
@@ -37,7 +45,13 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
     const value = body.closest(`[${name}]`)?.getAttribute(name);
     if (value) container.setAttribute(name, value);
   }
-  container.toggleAttribute("data-unstyled", body.hasAttribute("data-unstyled"));
+  const unsupportedStyle = body.closest("[data-unstyled]")?.getAttribute("data-unstyled");
+  if (typeof unsupportedStyle === "string") container.dataset.unstyled = unsupportedStyle;
+  // The page's policy forbids `style` attributes, but not the same declarations from a script.
+  for (const element of container.querySelectorAll<HTMLElement>("[data-style]")) {
+    element.style.cssText = element.dataset.style ?? "";
+    element.removeAttribute("data-style");
+  }
   for (const element of container.querySelectorAll("[class]")) {
     if (element.matches("bdi.omitted")) element.textContent ||= messages.omittedContent;
     else if (!CLASS_PATTERN.test(element.className)) element.removeAttribute("class");
@@ -48,9 +62,9 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
   }
   for (const list of container.querySelectorAll("ol")) keepListNumbers(list);
   for (const block of container.querySelectorAll("pre")) {
-    const hasOnlyText = !block.querySelector(":not(code)");
+    const hasOnlyText = !block.querySelector(':not(code), [data-unstyled]:not([data-unstyled=""])');
     const content = hasOnlyText
-      ? renderText(block.textContent ?? "", true)
+      ? renderText(block.textContent ?? "", !block.hasAttribute("data-wraps"))
       : createElement("div", { className: "columns" }, [createElement("pre", {}, [...block.childNodes])]);
     renameElement(block, "div").replaceChildren(content);
   }
@@ -83,6 +97,7 @@ function replaceRemoteImage(image: HTMLImageElement, messages: RendererMessages)
     const isLink = isExternalUrl(source) && !image.closest("a");
     label.append(": ", createElement("bdi", {}, [isLink ? markLink(description, source) : image.alt]));
   }
+  if (image.dataset.unstyled) label.dataset.unstyled = image.dataset.unstyled;
   image.replaceWith(label);
 }
 

@@ -1,8 +1,7 @@
 // The allow-list of HTML. An element that a browser would show keeps its text, or leaves a notice.
 
 import createSanitizer, { type Config, type DOMPurify } from "dompurify";
-import type { ElementStyles } from "./dropped-styles.js";
-import { createAbsentStyleTest, matchStyleRules, readElementStyle } from "./styles.js";
+import { createAbsentStyleTest, createStyleReader, type ElementStyles, type StyleReader } from "./styles.js";
 
 const STRUCTURAL_TAGS =
   "a abbr b bdi blockquote br caption cite code dd del details dfn div dl dt em figcaption figure h1 h2 h3 h4 h5 h6 hr " +
@@ -25,6 +24,8 @@ export const UNDRAWN_TAGS =
   "area base col colgroup datalist head link meta param rp script source style template track wbr".split(" ");
 const ALLOWED_TAGS = [STRUCTURAL_TAGS, ...Object.values(REPLACED_TAGS)].flatMap((tags) => tags.split(" "));
 
+export const END_MARKER_SELECTOR = "hr.tpir-end-of-record";
+
 const SANITIZER_CONFIG: Config & { RETURN_DOM: true } = {
   ALLOWED_TAGS,
   ALLOWED_ATTR:
@@ -46,7 +47,7 @@ export const droppedStyles: ElementStyles = new WeakMap();
 export const unstyledElements = new WeakSet<Element>();
 let sanitizer: DOMPurify | undefined;
 /** These belong to the document that is being sanitized. */
-let ruleTexts = new Map<Element, string>();
+let readStyle: StyleReader | undefined;
 let lacksStyle = (_: Element): boolean => false;
 
 /** Returns the body of a document that has no window, and so loads no resource. */
@@ -60,7 +61,7 @@ export function sanitizeHtml(html: string): HTMLElement {
   // Without support, the sanitizer would return its input.
   if (!sanitizer.isSupported) throw new Error("this browser does not support the HTML sanitizer");
   const root = sanitizer.sanitize(html, SANITIZER_CONFIG) as HTMLElement;
-  ruleTexts.clear();
+  readStyle = undefined;
   return root.querySelector("body") ?? root.ownerDocument.createElement("body");
 }
 
@@ -69,22 +70,43 @@ export function createNotice(ownerDocument: Document): HTMLElement {
   return Object.assign(ownerDocument.createElement("bdi"), { className: "omitted" });
 }
 
+function readDocumentStyles(root: Element): void {
+  // The marker must not keep the element before it from matching `:last-child`.
+  const endMarker = root.querySelector(END_MARKER_SELECTOR);
+  const parent = endMarker?.parentNode;
+  endMarker?.remove();
+  [readStyle, lacksStyle] = [createStyleReader(root), createAbsentStyleTest(root)];
+  if (endMarker) parent?.append(endMarker);
+  for (const column of root.querySelectorAll("col, colgroup")) checkColumnStyle(column);
+}
+
+/** The page drops `col` elements, which can hide or shade a column. */
+function checkColumnStyle(column: Element): void {
+  const { declaration, conditionalStyles = [] } = readStyle?.(column, true) ?? {};
+  const hasEffect = [declaration, ...conditionalStyles].some((style) =>
+    /background|visibility/.test(style?.cssText ?? ""),
+  );
+  if (hasEffect) unstyledElements.add(column.closest("table") ?? column);
+}
+
 /** Runs before the sanitizer checks `element`, and adds only allowed elements. */
 function prepareElement(element: Element, tagName: string): void {
-  if (tagName === "html") [ruleTexts, lacksStyle] = [matchStyleRules(element), createAbsentStyleTest(element)];
-  if (tagName === "html" || UNDRAWN_TAGS.includes(tagName) || element.closest("head")) return;
+  if (tagName === "html") readDocumentStyles(element);
+  if (UNDRAWN_TAGS.includes(tagName) || element.closest("head")) return;
   const { ownerDocument } = element;
-  const isAllowed = ALLOWED_TAGS.includes(tagName) || tagName === "body";
-  const style = readElementStyle(element, ruleTexts.get(element) ?? "", isAllowed || tagName === "font");
+  const isAllowed = ALLOWED_TAGS.includes(tagName) || tagName === "body" || tagName === "html";
+  const style = readStyle?.(element, isAllowed || tagName === "font");
   if (element.matches("input[type=hidden i]")) return;
   // The page has no search that could reveal the content of `hidden="until-found"`.
   if (element.matches("[hidden=until-found i]")) element.removeAttribute("hidden");
+  if (style?.declaration.display && style.declaration.display !== "none") element.removeAttribute("hidden");
   let replacement = element;
   if (OMITTED_TAGS.includes(tagName)) {
     // A decoration needs no notice, but still separates the digits on both sides of it.
     const isDecoration = element.getAttribute("aria-hidden") === "true";
     replacement = isDecoration ? ownerDocument.createElement("span") : createNotice(ownerDocument);
     element.before(replacement);
+    if (style) style.isOmitted = true;
     replacement.toggleAttribute("hidden", element.hasAttribute("hidden"));
   } else if (!isAllowed) {
     replacement = tagName === "button" ? createNotice(ownerDocument) : ownerDocument.createElement("span");
@@ -94,6 +116,6 @@ function prepareElement(element: Element, tagName: string): void {
     replacement.append(...element.childNodes);
     element.after(replacement);
   }
-  if (lacksStyle(element)) unstyledElements.add(replacement);
+  if (tagName !== "html" && lacksStyle(element)) unstyledElements.add(replacement);
   if (style && !droppedStyles.has(replacement)) droppedStyles.set(replacement, style);
 }

@@ -1,7 +1,21 @@
-// Reads the CSS that an HTML record declares for its elements. None of it is applied to the page.
+// Reads the CSS that an HTML record declares for its elements. No sheet or `style` attribute is applied to the page.
 
-/** A longer list would make the cascade slow. An element without a rule counts as one whose style is unknown. */
+import { INLINE_SELECTOR } from "./inline-text.js";
+import { listFontNames, readStyleSheets, type StyleRule } from "./style-rules.js";
+
+/** Limits the matches of all rules plus the characters that they generate. More would make the cascade slow. */
 const MAX_MATCH_COUNT = 200_000;
+/** These pseudo-elements are not a part of a guide's text at rest. */
+const IGNORED_PSEUDO_ELEMENT_PATTERN = /^(?:selection|backdrop|placeholder|file-selector-button|-webkit-|-moz-)/;
+/** Captures the string or the attribute name of one part of a `content` value. */
+const CONTENT_PART_PATTERN = /("(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*')\s*|attr\(([-\w]+)\)\s*/g;
+/** The attributes of HTML that stand for a property. */
+const PRESENTATIONAL_ATTRIBUTES = [
+  ["font", "face", "font-family"],
+  ["font", "color", "color"],
+  ["body", "text", "color"],
+  ["body, table, thead, tbody, tfoot, tr, td, th", "bgcolor", "background-color"],
+] as const;
 /** The classes that markdown.ts writes around text. */
 const OWN_CLASS_PATTERN =
   /^(?:callout-(?:title|note|tip|important|warning|caution)|footnote(?:s|-item|-ref|-backref))$/;
@@ -9,30 +23,110 @@ const OWN_CLASS_PATTERN =
 export interface ElementStyle {
   /** Belongs to no element of the page, so its URLs are never requested. */
   declaration: CSSStyleDeclaration;
+  /** The declarations of the conditional rules that match the element. */
+  conditionalStyles: CSSStyleDeclaration[];
+  /** A pseudo-element or an at-rule that applies to the element, and that the page cannot draw. */
+  unsupportedRule: string | undefined;
   /** Whether a class or a tag may have a style that the record does not contain. */
   isIncomplete: boolean;
+  /** Whether the element is one of those whose content the page omits. */
+  isOmitted?: boolean;
 }
 
-/** Returns the declarations that the record's own sheets give to each element, in the order of the cascade. */
-export function matchStyleRules(root: Element): Map<Element, string> {
-  const rules = [...root.querySelectorAll("style:not([media]), style[media=all], style[media=screen]")]
-    .flatMap((sheet) => parseStyleRules(sheet.textContent ?? ""))
-    .flatMap(({ selectorText, style }) =>
-      selectorText
-        .split(/,(?![^(]*\))/)
-        .map((selector) => ({ selector, cssText: style.cssText, specificity: computeSpecificity(selector) })),
-    )
-    .sort((first, second) => first.specificity - second.specificity);
-  const declarations = new Map<Element, string>();
+export type ElementStyles = WeakMap<Element, ElementStyle>;
+
+/** Returns `undefined` if nothing styles `element`. */
+export type StyleReader = (element: Element, isKnownTag: boolean) => ElementStyle | undefined;
+
+/** Matches the record's own sheets against the document of `root`, and inserts the text that they generate. */
+export function createStyleReader(root: Element): StyleReader {
+  const { rules, fontNames, unsupportedRule } = readStyleSheets(root);
+  const unsupportedRules = new Map<Element, string | undefined>([[root, unsupportedRule]]);
+  const matchesByPseudoElement = new Map<string, Map<Element, StyleRule[]>>();
   let matchCount = 0;
-  for (const { selector, cssText } of rules) {
-    // A comma in a string divides a selector into invalid ones.
-    const elements = CSS.supports(`selector(${selector})`) ? root.querySelectorAll(selector) : [];
-    matchCount += elements.length;
-    if (matchCount > MAX_MATCH_COUNT) return new Map();
-    for (const element of elements) declarations.set(element, (declarations.get(element) ?? "") + cssText);
+  for (const rule of rules.filter(({ pseudoElement }) => !IGNORED_PSEUDO_ELEMENT_PATTERN.test(pseudoElement))) {
+    const matches = matchesByPseudoElement.get(rule.pseudoElement) ?? new Map<Element, StyleRule[]>();
+    matchesByPseudoElement.set(rule.pseudoElement, matches);
+    const isValid = CSS.supports(`selector(${rule.selector})`);
+    const elements = isValid ? root.ownerDocument.querySelectorAll(rule.selector) : [];
+    matchCount += elements.length * (1 + rule.style.content.length);
+    if (!isValid || matchCount > MAX_MATCH_COUNT) unsupportedRules.set(root, rule.selector);
+    if (matchCount > MAX_MATCH_COUNT) break;
+    for (const element of elements) if (!matches.get(element)?.push(rule)) matches.set(element, [rule]);
   }
-  return declarations;
+  const elementRules = matchesByPseudoElement.get("") ?? new Map<Element, StyleRule[]>();
+  const generatedElements = new Set<Element>();
+  // A marker precedes `::before`, so it is inserted after it.
+  for (const name of [...matchesByPseudoElement.keys()].filter(Boolean).sort()) {
+    for (const [element, matchedRules] of matchesByPseudoElement.get(name) ?? []) {
+      const text = computeGeneratedText(element, name, matchedRules);
+      if (text === undefined) unsupportedRules.set(element, `::${name}`);
+      if (typeof text !== "string") continue;
+      const span = Object.assign(root.ownerDocument.createElement("span"), { textContent: text });
+      element[name === "after" ? "append" : "prepend"](span);
+      if (name === "marker") element.setAttribute("type", "none");
+      elementRules.set(span, matchedRules);
+      generatedElements.add(span);
+    }
+  }
+  return (element, isKnownTag) => {
+    // Most elements have no style, and computing a cascade for each would be slow.
+    const hasStyle = element.hasAttributes() || elementRules.has(element) || unsupportedRules.get(element);
+    if (!hasStyle && isKnownTag && element.localName !== "dialog") return undefined;
+    const matchedRules = elementRules.get(element) ?? [];
+    const declaration = computeCascade(matchedRules, readPresentationalStyle(element), element.getAttribute("style"));
+    if (generatedElements.has(element)) declaration.removeProperty("content");
+    const conditionalStyles = matchedRules.filter((rule) => rule.isConditional).map((rule) => rule.style);
+    const hasRule = matchedRules.some((rule) => !rule.isConditional && rule.style.length > 0);
+    const isIncomplete = !hasRule && (!isKnownTag || element.hasAttribute("class"));
+    const hasOwnFont = listFontNames(declaration).some((name) => fontNames.has(name));
+    const unsupportedRule = hasOwnFont ? "@font-face" : unsupportedRules.get(element);
+    if (!declaration.length && !conditionalStyles.length && !isIncomplete && !unsupportedRule) return undefined;
+    return { declaration, conditionalStyles, unsupportedRule, isIncomplete };
+  };
+}
+
+function computeCascade(rules: StyleRule[], defaultText = "", inlineText: string | null = ""): CSSStyleDeclaration {
+  const { style } = document.createElement("span");
+  const ruleText = rules.map((rule) => (rule.isConditional ? "" : rule.style.cssText)).join("");
+  style.cssText = defaultText + ruleText + (inlineText ?? "");
+  return style;
+}
+
+/** Returns the CSS that the attributes of `element` stand for. */
+function readPresentationalStyle(element: Element): string {
+  const { style } = document.createElement("span");
+  if (element.matches("dialog:not([open]), [popover]")) style.display = "none";
+  for (const [selector, attribute, property] of PRESENTATIONAL_ATTRIBUTES) {
+    const value = element.getAttribute(attribute);
+    if (value && element.matches(selector)) style.setProperty(property, value.replace(/^[\da-f]{6}$/i, "#$&"));
+  }
+  return style.cssText;
+}
+
+/** Returns the text of the pseudo-element `name`, `null` if it draws nothing, or `undefined` if it is unsupported. */
+function computeGeneratedText(element: Element, name: string, rules: StyleRule[]): string | null | undefined {
+  if (!/^(?:before|after|marker)$/.test(name)) return undefined;
+  if (element.matches(name === "marker" ? ":not(li)" : "img, br, head, head *")) return null;
+  if (rules.some((rule) => rule.isConditional && rule.style.content)) return undefined;
+  const style = computeCascade(rules);
+  if (/^(?:none|normal|)$/.test(style.content) || style.display === "none") return null;
+  const content = style.content.replace(/ \/ "[^"]*"$/, "");
+  if (content.replace(CONTENT_PART_PATTERN, "") || !element.closest("body")) return undefined;
+  const text = content.replace(CONTENT_PART_PATTERN, (_, string?: string, attribute = "") =>
+    string === undefined ? (element.getAttribute(attribute) ?? "") : unescapeString(string.slice(1, -1)),
+  );
+  // An icon font draws the characters for private use.
+  if (/\p{Co}/u.test(text)) return undefined;
+  const onlyClearsFloats = [...style].every((property) => /^(?:content|display|clear|box-sizing)$/.test(property));
+  return !text.trim() && name !== "marker" && onlyClearsFloats && !element.matches(INLINE_SELECTOR) ? null : text;
+}
+
+function unescapeString(text: string): string {
+  return text.replace(
+    /\\([\da-f]{1,6})\s?|\\(.)/gi,
+    (_, code, character) => character ?? String.fromCodePoint(Math.min(Number.parseInt(code, 16), 0x10fffd)),
+  );
 }
 
 /**
@@ -48,28 +142,4 @@ export function createAbsentStyleTest(root: Element): (element: Element) => bool
   return (element) =>
     (refersToSheet && element.matches("body")) ||
     [...element.classList].some((name) => !classNames.has(name) && !OWN_CLASS_PATTERN.test(name));
-}
-
-/** Leaves out conditional rules, such as those for print. Safari before 16.4 cannot construct a sheet, and finds none. */
-function parseStyleRules(source: string): CSSStyleRule[] {
-  if (!("replaceSync" in CSSStyleSheet.prototype)) return [];
-  const sheet = new CSSStyleSheet();
-  sheet.replaceSync(source);
-  return [...sheet.cssRules].filter((rule) => rule instanceof CSSStyleRule);
-}
-
-function computeSpecificity(selector: string): number {
-  const patterns = [/#/g, /[.[:]/g, /(?:^|[\s>+~])[a-z]/gi];
-  return patterns.reduce((total, pattern) => 1000 * total + (selector.match(pattern)?.length ?? 0), 0);
-}
-
-/** Returns `undefined` if nothing styles `element`. `ruleText` is its entry of `matchStyleRules`. */
-export function readElementStyle(element: Element, ruleText: string, isKnownTag: boolean): ElementStyle | undefined {
-  const face = element.getAttribute("face");
-  const cssText = (face ? `font-family: ${face};` : "") + ruleText + (element.getAttribute("style") ?? "");
-  const isIncomplete = !ruleText && (!isKnownTag || element.hasAttribute("class"));
-  if (!cssText && !isIncomplete) return undefined;
-  const declaration = document.createElement("span").style;
-  declaration.cssText = cssText;
-  return { declaration, isIncomplete };
 }

@@ -1,0 +1,36 @@
+# The CSS of a record
+
+An independent test (by a model) found that the renderer converted four styles and dropped all others in silence. `white-space: pre-line` joined
+`Tablets: 2` with `500 mg`, `::before` lost the sign of `-20 °C`, and a grid put a child's dose below `Adult`. The docs told owners to put such rules
+in the record, which also removed the frame of an unnamed class.
+
+| Option | For | Against |
+|---|---|---|
+| Convert the reported properties | Small | It is a list of bad cases, so the next property is a wrong dose again |
+| Apply the record's CSS in a shadow root or a frame | Exact | It needs inline styles in the page's policy and a filter for every URL. Layouts made for paper cut cells off on a phone, and the ordering of numbers assumes the page's own boxes |
+| Frame every styled element | Closed and small | Every paragraph of a Word export would have a frame, which readers would learn to ignore |
+| A closed allow-list by property, value and element (chosen) | An unknown property fails towards a frame | 4.4 KB: `renderer.js` grew from 51.8 KB to 56.2 KB after Brotli |
+
+Only the last was built.
+
+- **Colour, emphasis, borders and indentation are kept, because they are not harmless.** A guide can say "doses in red", a border can be a fraction bar,
+  and Word nests lists by margins alone. Colours are mixed with the page's, so that dark mode stays readable.
+- **Generated text becomes a `span` with the pseudo-element's declarations**, so the same list checks it.
+- **A conditional rule is not evaluated.** It may have neutral declarations, or repeat the value in effect. The same rule covers selectors whose
+  specificity is not computed exactly.
+- **`text-transform` is dropped**, because `µg` in capitals looks like `MG`.
+- **`put` and `import` do not check CSS.** That would need the cascade and the list a second time, in Rust. `preview` names the cause of each frame.
+- **Wrong guesses.** Chromium does not normalise a `content` value that has `attr()`. In Firefox `vertical-align` is a shorthand. The sanitizer never visits a `col`.
+  The marker after a record kept its last element from matching `:last-child`.
+
+Limits: an installed font other than the known symbol fonts is assumed to draw the stored characters. Counters get a frame, and so do lists that are numbered with them.
+The two exports in the tests were written by a model in the style of Word and of a CMS, and are not real files.
+
+| Record, in ms for three draws on a shared host | Chromium before | Chromium after | Firefox before | Firefox after |
+|---|---|---|---|---|
+| Word, 2.8 KB | 55, 11, 13 | 71, 33, 23 | 38, 15, 10 | 43, 18, 11 |
+| Word, 72 KB | 117, 109, 74 | 273, 204, 172 | 155, 126, 123 | 202, 167, 169 |
+| No CSS, 64 KB | 132, 131, 132 | 248, 213, 240 | 253, 180, 194 | 229, 151, 185 |
+| 4,000 rules that each match 4,000 elements | 142, 149, 131 | 452, 502, 529 | 200, 213, 168 | 471, 385, 501 |
+
+Since that run, an element without an attribute or a rule skips the cascade.

@@ -1,0 +1,162 @@
+// The CSS of a record has its effect, cannot change a meaning, or gets a frame and a notice.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { describe, test } from "node:test";
+import { findOccurrences } from "./support/glyphs.js";
+import { describeRenderer, type RendererTab } from "./support/renderer.js";
+
+const NOTICE = "Content not shown";
+
+/** HTML, and its drawn text. */
+const CONVERTED_STYLES = [
+  ["<div style='white-space:pre-line'>Tablets: 2\n500 mg each</div>", "Tablets: 2\n500 mg each"],
+  ["<div style='white-space:pre-wrap'><b>Tablets: 2\n</b>500 mg</div>", "Tablets: 2\n500 mg"],
+  ["<style>.m::before{content:'-'}</style>Store at <span class=m>20</span> °C", "Store at -20 °C"],
+  ["<style>p:last-child:after{content:' \\b5 g'}</style><p>50</p>", "50 µg"],
+  ["<style>li::marker{content:'Never: '}li::before{content:'\"'}</style><ul><li>aspirin</ul>", 'Never: "aspirin'],
+  ["<style>[title='a,b']::before{content:attr(data-l) ': '}</style><p title=a,b data-l=Child>5 mg", "Child: 5 mg"],
+  ["<style>@media screen{b::after{content:' mg'}}</style><b>5</b>", "5 mg"],
+  ["<style>b:not(i)::after{content:' g'}.a::after{content:' mg'}</style><b class=a>5</b>", "5 mg"],
+  ["Give <span style='font-size:0'>50 mg<b style='font-size:1rem'> 5 mg</b></span>", `Give ${NOTICE} 5 mg`],
+  ["Give <span style='color:transparent'>80 mg</span>", `Give ${NOTICE}`],
+  ["<dialog>Give 50 mg</dialog>", NOTICE],
+  ["<p popover>Give 50 mg</p>", NOTICE],
+  ["<p hidden style='display:block'>Give 5 mg</p>", "Give 5 mg"],
+];
+/** Each applies to the element `#a` of `FRAMED_MARKUP`. */
+const UNSUPPORTED_SHEETS = [
+  ...[
+    "display:grid;grid-template-columns:1fr 1fr",
+    "display:flex;flex-direction:row-reverse",
+    "display:inline",
+    "all:unset",
+    "float:right",
+    "columns:2",
+    "position:absolute",
+    "position:relative;left:-9999px",
+    "margin-left:300px",
+    "text-indent:-9999px",
+    "height:0;overflow:hidden",
+    "clip-path:inset(50%)",
+    "transform:scale(0)",
+    "filter:opacity(0)",
+    "opacity:0.01",
+    "font-size:1px",
+    "font-size:calc(1px + 0vw)",
+    "color:#fefefe",
+    "color:navy;background:navy",
+    "color:var(--hidden)",
+    "-webkit-text-fill-color:transparent",
+    "background:url(cross.png)",
+    "unicode-bidi:bidi-override;direction:rtl",
+    "writing-mode:vertical-rl",
+    "font-feature-settings:'sups'",
+    "font-family:Absent,Symbol",
+    "font:var(--font)",
+    "text-decoration:var(--line)",
+    "counter-reset:list-item 4",
+    "list-style-type:'-'",
+    "animation:hide 1s forwards",
+    "white-space:pre",
+  ].map((declarations) => `#a{${declarations}}`),
+  "#a::before{content:counter(step)}",
+  "#a::before{content:'\\f00d'}",
+  "#a::first-letter{font-size:0}",
+  "@media (max-width:600px){#a{display:none}}",
+  "@media (min-width:600px){#a::before{content:'-'}}",
+  "@supports (color:red){#a{text-decoration:line-through}}",
+  "@layer base{#a{visibility:hidden}}",
+  "body{#a{text-decoration:line-through}}",
+  ":where(#a){text-decoration:line-through}",
+  "@font-face{font-family:Icons;src:url(icons.woff)}#a{font-family:Icons}",
+];
+const FRAMED_MARKUP = "<div id=a>Child   <b>5 mg</b></div><p>Adult</p>";
+/** HTML, and the text of its one frame. */
+const UNSUPPORTED_RECORDS = [
+  ...UNSUPPORTED_SHEETS.map((sheet) => [`<style>${sheet}</style>${FRAMED_MARKUP}`, "Child 5 mg"]),
+  ["<style>@scope (p){b{display:none}}</style><p>5 mg", "5 mg"],
+  ["<style>html{transform:scaleX(-1)}</style><p>5 mg", "5 mg"],
+  ["<style media='(min-width:1px)'>b{display:none}</style>Give <b>5 mg</b>", "5 mg"],
+  ["<style>b::before{content:'';display:inline-block;width:8px;border-top:solid}</style><b>20</b>", NOTICE],
+  ["<table><col style='visibility:collapse'><tr><td>5 mg</table>", "5 mg"],
+  ["<pre><code style='position:absolute'>5 mg</code></pre>", "5 mg"],
+  ["<p>Give if <i style='padding:8px;background:green'></i>", NOTICE],
+  ["<style>p{overflow:hidden}@media (max-width:600px){p{height:0}}</style><p>5 mg", "5 mg"],
+  ["Give <font color=ffffff>50 mg</font>", "50 mg"],
+  ["Give <s style='text-decoration:none'>5 mg</s>", "5 mg"],
+  ["10<span style='vertical-align:4px'>a</span>", "a"],
+  [`<style>${"b{top:0}".repeat(500)}</style>${"<b></b>".repeat(500)}5 mg`, "5 mg"],
+];
+/** Declarations, and a property whose computed value they must change. */
+const KEPT_STYLES = [
+  ["font-weight:bold", "font-weight"],
+  ["font-style:italic", "font-style"],
+  ["text-decoration:underline", "text-decoration-line"],
+  ["color:red", "color"],
+  ["background:yellow", "background-image"],
+  ["border-bottom:1px solid", "border-bottom-style"],
+  ["margin-left:1in", "margin-left"],
+  ["direction:rtl", "direction"],
+];
+
+/** Draws `value`, and returns its text, the text of each frame, and the number of notices about frames. */
+async function drawHtml(tab: RendererTab, value: string): Promise<[string, string[], number]> {
+  await tab.drawRecord({ value, format: "html" });
+  return (await tab.reader.page.evaluate(`[
+    document.querySelector(".tpir-record > div").innerText.trim(),
+    [...document.querySelectorAll(".tpir-record *")]
+      .filter((element) => getComputedStyle(element).outlineStyle === "dotted")
+      .map((element) => element.innerText.replace(/\\s+/g, " ").trim()),
+    document.querySelectorAll(".style-notice").length,
+  ]`)) as [string, string[], number];
+}
+
+function getComputedValue(tab: RendererTab, selector: string, property: string): Promise<unknown> {
+  const element = `document.querySelector("#guide-text ${selector}")`;
+  return tab.reader.page.evaluate(`getComputedStyle(${element}).getPropertyValue("${property}")`);
+}
+
+describe("the CSS of a record", () => {
+  describeRenderer((getTab) => {
+    test("breaks lines, generates text and hides text as it does in a browser", async () => {
+      for (const [value = "", expectedText] of CONVERTED_STYLES) {
+        assert.deepEqual(await drawHtml(getTab(), value), [expectedText, [], 0], value);
+      }
+    });
+
+    test("keeps the columns of preformatted text", async () => {
+      const value = "<p style='white-space:pre'>Age  Morning  Night\n1             5 mg\n10   70 mg</p>";
+      const glyphs = await getTab().drawGlyphs({ value, format: "html" });
+      const getLeft = (text: string): number => Math.round(findOccurrences(glyphs, text)[0]?.[0]?.x ?? assert.fail());
+      assert.deepEqual([getLeft("5"), getLeft("70")], [getLeft("Night"), getLeft("Morning")]);
+    });
+
+    test("keeps list markers, emphasis, colours, borders, indentation and direction", async () => {
+      await drawHtml(getTab(), "<ol style='list-style:lower-alpha'><li>5 mg</ol>");
+      assert.equal(await getComputedValue(getTab(), "li", "list-style-type"), "lower-alpha");
+      for (const [declarations, property = ""] of KEPT_STYLES) {
+        const [, frames] = await drawHtml(getTab(), `<p>Adult</p><p style="${declarations}">Child</p>`);
+        assert.deepEqual(frames, [], declarations);
+        const plainValue = await getComputedValue(getTab(), "p", property);
+        assert.notEqual(await getComputedValue(getTab(), "p + p", property), plainValue, declarations);
+      }
+    });
+
+    test("frames an element with any other declaration, pseudo-element or at-rule, and requests nothing", async () => {
+      for (const [value = "", expectedText] of UNSUPPORTED_RECORDS) {
+        assert.deepEqual((await drawHtml(getTab(), value)).slice(1), [[expectedText], 1], value.slice(0, 200));
+      }
+      assert.deepEqual(getTab().unexpectedRequests, []);
+    });
+
+    test("frames nothing in an ordinary export", async () => {
+      for (const name of ["word_export", "cms_export"]) {
+        const [text, ...signs] = await drawHtml(getTab(), await readFile(`test/guides/${name}.html`, "utf8"));
+        assert.deepEqual(signs, [[], 0], name);
+        assert.doesNotMatch(text, /\ufffd|not shown/, name);
+        await getTab().reader.checkAppearance(name);
+      }
+    });
+  });
+});
