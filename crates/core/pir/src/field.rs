@@ -8,6 +8,7 @@ use std::ops::{Add, Mul};
 pub(crate) struct Element(pub(crate) u8);
 
 impl Element {
+    pub(crate) const ZERO: Self = Self(0);
     pub(crate) const ONE: Self = Self(1);
     pub(crate) const Z: Self = Self(2);
 

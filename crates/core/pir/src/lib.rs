@@ -21,6 +21,7 @@
 
 pub mod audit;
 mod decode;
+mod early_masks;
 mod field;
 mod group;
 mod operator;
@@ -28,6 +29,7 @@ mod quorum;
 mod share;
 
 pub use decode::{combine_mask_answers, decode_answers};
+pub use early_masks::{EARLY_MASK_COUNT, MaskCompletion, generate_early_masks};
 pub use group::{add_row, compute_reference_answer, compute_reference_mask_answer, split_planes, xor_bytes};
 pub use operator::{InvalidOperatorId, OperatorId, OperatorSet};
 pub use quorum::Quorum;

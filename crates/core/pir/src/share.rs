@@ -42,12 +42,12 @@ pub fn generate_shares(
     row_index: u32,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> [Share; OPERATOR_COUNT] {
-    let sharing = Sharing::draw(group_count, row_index, rng);
-    let mut operators = OperatorId::all();
+    let sharing = Sharing::draw(group_count, rng);
+    let (selection, mut operators) = (sharing.select_group(row_index), OperatorId::all());
     array::from_fn(|_| {
         let point = operators.next().expect("there are OPERATOR_COUNT operators").to_point();
         let selector = select_by_half(row_index, [point.invert(), point * point * point]);
-        sharing.evaluate(point, selector, |span| span)
+        sharing.evaluate(point, &selection, selector, |span| span)
     })
 }
 
@@ -62,17 +62,19 @@ pub fn generate_masks(
     row_index: u32,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> [Share; QUORUM_SIZE] {
+    let sharing = Sharing::draw(group_count, rng);
+    let selection = sharing.select_group(row_index);
+    let create_mask =
+        |member| sharing.evaluate_mask(quorum, member, &selection, compute_mask_selector(quorum, member, row_index));
+    quorum.members().map(create_mask)
+}
+
+/// Returns what the share behind `member`'s mask adds to the selected group's polynomial.
+pub(crate) fn compute_mask_selector(quorum: Quorum, member: OperatorId, row_index: u32) -> Element {
     // Tr(s), Tr(s z) and Tr(s z^2) are the coefficients of 1, z^2 and z in s, so the dual basis is 1, z^2, z.
     let dual_element = Element((0x241_u32 >> (4 * (row_index % PLANE_COUNT as u32))) as u8 & 7);
-    let sharing = Sharing::draw(group_count, row_index, rng);
-    quorum.members().map(|member| {
-        let (point, weight) = (member.to_point(), quorum.compute_weight(member));
-        let selector = select_by_half(row_index, [quorum.multiply_points() * point.invert(), point * point * point]);
-        sharing.evaluate(point, selector * dual_element, |span| {
-            let Vector([low, middle, high]) = span * weight;
-            Vector([low, high, middle])
-        })
-    })
+    let point = member.to_point();
+    select_by_half(row_index, [quorum.multiply_points() * point.invert(), point * point * point]) * dual_element
 }
 
 /// Returns the element for the half that contains `row_index`.
@@ -81,30 +83,47 @@ pub(crate) fn select_by_half(row_index: u32, elements: [Element; 2]) -> Element 
     Element(u8::conditional_select(&elements[0].0, &elements[1].0, half))
 }
 
-/// One uniform polynomial of degree at most 2 for each group, and the selected group.
-struct Sharing {
+/// One uniform polynomial of degree at most 2 for each group.
+pub(crate) struct Sharing {
     coefficients: Vec<u8>,
-    /// For each span, the bit of the selected group, or zero.
-    selection_masks: Vec<u64>,
 }
 
 impl Sharing {
-    fn draw(group_count: u32, row_index: u32, rng: &mut (impl CryptoRng + ?Sized)) -> Self {
-        let span_count = (group_count as usize).div_ceil(SPAN_GROUP_COUNT);
-        let mut coefficients = vec![0; 3 * SPAN_BYTES * span_count];
+    pub(crate) fn draw(group_count: u32, rng: &mut (impl CryptoRng + ?Sized)) -> Self {
+        let mut coefficients = vec![0; 3 * SPAN_BYTES * (group_count as usize).div_ceil(SPAN_GROUP_COUNT)];
         rng.fill_bytes(&mut coefficients);
+        Self { coefficients }
+    }
+
+    /// Like [`Self::evaluate`] at the point of `member`, with its Lagrange weight and in the dual basis.
+    pub(crate) fn evaluate_mask(
+        &self,
+        quorum: Quorum,
+        member: OperatorId,
+        selection: &[u64],
+        selector: Element,
+    ) -> Share {
+        let weight = quorum.compute_weight(member);
+        self.evaluate(member.to_point(), selection, selector, |span| {
+            let Vector([low, middle, high]) = span * weight;
+            Vector([low, high, middle])
+        })
+    }
+
+    /// Returns, for each span, the bit of the group that contains `row_index`, or zero.
+    pub(crate) fn select_group(&self, row_index: u32) -> Vec<u64> {
         let group_index = row_index as usize / GROUP_ROW_COUNT;
         let (selected_span, selected_bit) = (group_index / SPAN_GROUP_COUNT, 1u64 << (group_index % SPAN_GROUP_COUNT));
         let select_mask =
             |span_index: usize| u64::conditional_select(&0, &selected_bit, span_index.ct_eq(&selected_span));
-        Self { coefficients, selection_masks: (0..span_count).map(select_mask).collect() }
+        (0..self.coefficients.len() / (3 * SPAN_BYTES)).map(select_mask).collect()
     }
 
-    /// Evaluates every polynomial at `point`, adds `selector` to the selected group's, and applies `convert`.
+    /// Evaluates every polynomial at `point`, adds `selector` to that of the group in `selection`, and applies `convert`.
     #[inline]
-    fn evaluate(&self, point: Element, selector: Element, convert: impl Fn(Span) -> Span) -> Share {
-        let mut share = vec![0; SPAN_BYTES * self.selection_masks.len()];
-        let polynomials = self.coefficients.chunks_exact(3 * SPAN_BYTES).zip(&self.selection_masks);
+    fn evaluate(&self, point: Element, selection: &[u64], selector: Element, convert: impl Fn(Span) -> Span) -> Share {
+        let mut share = vec![0; SPAN_BYTES * selection.len()];
+        let polynomials = self.coefficients.chunks_exact(3 * SPAN_BYTES).zip(selection);
         for (target, (polynomial, &mask)) in share.chunks_exact_mut(SPAN_BYTES).zip(polynomials) {
             let load_coefficient = |degree: usize| Span::load(&polynomial[degree * SPAN_BYTES..]);
             let noise = (load_coefficient(2) * point + load_coefficient(1)) * point + load_coefficient(0);

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 
 use rand_core::{TryCryptoRng, TryRng};
 use tpir_pir::{
-    BLOCK_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, SPAN_BYTES, Share, decode_answers, generate_masks,
-    generate_shares,
+    BLOCK_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, SPAN_BYTES, Share, decode_answers, generate_early_masks,
+    generate_masks, generate_shares,
 };
 
 const GROUP_COUNT: usize = 128;
@@ -84,6 +84,30 @@ fn count_uniform_coalitions(mut symbols_by_group: Vec<Vec<u32>>) -> usize {
         symbols_by_group.iter().all(|symbols| list_distinct_views(symbols, mask).len() == POLYNOMIAL_COUNT)
     };
     list_coalition_masks(3).into_iter().filter(is_uniform).count()
+}
+
+#[test]
+fn early_masks_and_their_completion_have_the_distribution_of_ordinary_masks() {
+    let randomness = Vec::from_iter((0..POLYNOMIAL_COUNT).map(encode_polynomial));
+    for (quorum, row_index) in Quorum::all().flat_map(|quorum| (384..390).map(move |row_index| (quorum, row_index))) {
+        let (mut members, rotation) = (quorum.members(), row_index as usize % 5);
+        members.rotate_left(rotation);
+        let generate_both = |bytes: &Vec<u8>| {
+            let (early_masks, completion) = generate_early_masks(members, GROUP_COUNT as u32, &mut ScriptedRng(bytes));
+            let mut masks = Vec::from_iter(early_masks.into_iter().chain(completion.complete_masks(row_index)));
+            masks.rotate_right(rotation);
+            [masks, generate_masks(quorum, GROUP_COUNT as u32, row_index, &mut ScriptedRng(bytes)).into()]
+        };
+        let sharings = Vec::from_iter(randomness.iter().map(generate_both));
+        // Group 64 is the selected one.
+        for group_index in [0, 64, 65] {
+            let [actual, expected] = [0, 1].map(|kind| {
+                let symbols = Vec::from_iter(sharings.iter().map(|both| get_symbols(&both[kind], group_index)));
+                list_distinct_views(&symbols, u32::MAX)
+            });
+            assert!(actual.len() == POLYNOMIAL_COUNT && actual == expected, "{members:?}, row_index {row_index}");
+        }
+    }
 }
 
 #[test]

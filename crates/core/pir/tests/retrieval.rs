@@ -1,10 +1,12 @@
 //! Correctness of sharing, folding and decoding.
 
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tpir_pir::{
     OperatorId, PLANE_BYTES, Quorum, add_row, combine_mask_answers, compute_reference_answer,
-    compute_reference_mask_answer, decode_answers, fold_share, generate_masks, generate_shares, split_planes,
+    compute_reference_mask_answer, decode_answers, fold_share, generate_early_masks, generate_masks, generate_shares,
+    split_planes,
 };
 
 const ROW_BYTES: usize = 2 * PLANE_BYTES;
@@ -38,6 +40,27 @@ fn masks_and_folded_masks_of_every_quorum_select_every_position() {
                 let row = combine_mask_answers(answers.each_ref().map(Vec::as_slice));
                 assert!(row == rows[index * ROW_BYTES..][..ROW_BYTES], "{quorum:?}, row_index {row_index}");
             }
+        }
+    }
+}
+
+#[test]
+fn three_early_masks_and_their_completion_select_every_position() {
+    let mut rng = StdRng::seed_from_u64(4);
+    let mut rows = vec![0; 6 * 128 * ROW_BYTES];
+    rng.fill_bytes(&mut rows);
+    let groups = Vec::from_iter(OperatorId::all().map(|operator| combine_rows(operator, &rows)));
+    for quorum in Quorum::all() {
+        for row_index in [0, 63, 64, 127].into_iter().flat_map(|group_index| 6 * group_index..6 * group_index + 6) {
+            let mut members = quorum.members();
+            members.shuffle(&mut rng);
+            let (early_masks, completion) = generate_early_masks(members, 128, &mut rng);
+            let masks = Vec::from_iter(early_masks.into_iter().chain(completion.complete_masks(row_index as u32)));
+            let answers: [_; 5] = std::array::from_fn(|index| {
+                compute_reference_mask_answer(masks[index].as_bytes(), &groups[members[index].index()], GROUP_BYTES)
+            });
+            let row = combine_mask_answers(answers.each_ref().map(Vec::as_slice));
+            assert!(row == rows[row_index * ROW_BYTES..][..ROW_BYTES], "{members:?}, row_index {row_index}");
         }
     }
 }

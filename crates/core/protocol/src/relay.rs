@@ -21,6 +21,9 @@ pub const PART_PATH_PREFIX: &str = "/v1/relay/parts/";
 /// `POST` [`RelayedQuery`], answered with [`RelayedReply`].
 pub const RELAYED_QUERY_PATH: &str = "/v1/relay/query";
 
+/// A view's reply has this header, with which a page starts to download the parts before its client has loaded.
+pub const PARTS_HEADER: &str = "tpir-parts";
+
 /// Upper bound on a part. The largest is a directory, with room for packing that expands it.
 pub const MAX_PART_BYTES: usize = MAX_ROW_COUNT as usize / 64 * 65;
 /// Upper bound on an encoded [`View`].
@@ -49,6 +52,17 @@ pub fn get_complete_view_path(matrix: MatrixId) -> &'static str {
     }
 }
 
+/// Returns the value of [`PARTS_HEADER`]. It has a list for the records and one for the index, separated by a comma. Each
+/// has the hashes of the parts that a query at the first candidate needs, in the order of need and separated by spaces.
+pub fn format_parts_header(view: &View) -> String {
+    let format_list = |matrix| {
+        let metadata_hashes =
+            view.resolve_metadata(0, matrix).into_iter().flat_map(|(parts, _)| parts.iterate_hashes());
+        Vec::from_iter([view.keys_part].into_iter().chain(metadata_hashes).map(hex::encode)).join(" ")
+    };
+    [MatrixId::Records, MatrixId::Index].map(format_list).join(",")
+}
+
 /// Returns the name of a part, which is a message that never changes and that any cache may therefore keep.
 pub fn hash_part(part: &[u8]) -> Hash {
     blake3::hash(part).into()
@@ -74,6 +88,8 @@ pub struct View {
     pub announcements: [Option<Announcement>; OPERATOR_COUNT],
     /// The operators from which a reader should draw its quorum.
     pub preferred_operators: OperatorSet,
+    /// Whether the operators have capacity for masks that readers send before they know a key.
+    pub accepts_early_masks: bool,
     /// The versions that five operators claim to serve. A reader should try the first one first.
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CANDIDATE_COUNT>")]
     pub candidates: Vec<Candidate>,
@@ -131,7 +147,7 @@ impl MetadataParts {
     }
 }
 
-/// Asks for the XOR of some operators' padded answers. A quorum query names five operators. A full query is seven
+/// Asks for the XOR of some operators' padded answers. A quorum query names five operators, or three and later two. A full query is seven
 /// requests that name one each, so that every answer reaches the reader as soon as it reaches the relay.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RelayedQuery<'a> {

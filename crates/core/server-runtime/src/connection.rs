@@ -71,7 +71,7 @@ impl HttpService {
             .allow_origin(Any)
             .allow_methods([Method::GET, Method::POST])
             .allow_headers([header::CONTENT_TYPE])
-            .expose_headers([HeaderName::from_static(ADVICE_HEADER)])
+            .expose_headers([ADVICE_HEADER, tpir_protocol::relay::PARTS_HEADER].map(HeaderName::from_static))
             .max_age(PREFLIGHT_MAX_AGE);
         Self {
             browser_router: router.clone().layer(cors).with_state(()),

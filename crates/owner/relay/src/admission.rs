@@ -50,6 +50,11 @@ impl Admission {
         gate_fraction.0.is_some() || priority >= controller.get_min_priority(gate_fraction, now)
     }
 
+    /// Returns the largest backlog in the best quorum, and whether the relay sheds any lookups.
+    pub fn describe_load(&self, now: Instant) -> (u8, bool) {
+        (self.backlog_percent.load(Relaxed), self.controller.lock().get_admitted_fraction(now) < 1.0)
+    }
+
     pub fn record_answer(&self, now: Instant) {
         self.controller.lock().record_answer(now);
     }

@@ -63,11 +63,11 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
     );
     let metrics = Metrics::register(&node);
     let operators = Operators::new(node.get_root_state());
-    let publisher = ViewPublisher::new(node.clone(), operators.clone(), metrics.clone());
+    let admission = Admission::new(operators.clone(), node.load_controller().clone());
+    let publisher = ViewPublisher::new(node.clone(), operators.clone(), admission.clone(), metrics.clone());
     let views = publisher.get_views();
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(operators.clone().maintain_links(node.clone())));
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(publisher.publish_views()));
-    let admission = Admission::new(operators.clone(), node.load_controller().clone());
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(admission.clone().monitor_backlog()));
 
     let relay = Relay {

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use tpir_protocol::encode;
 use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::relay::{
-    MAX_RELAYED_QUERY_BYTES, PART_PATH_PREFIX, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply,
-    VIEW_PATH, get_complete_view_path,
+    MAX_RELAYED_QUERY_BYTES, PART_PATH_PREFIX, PARTS_HEADER, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery,
+    RelayedReply, VIEW_PATH, get_complete_view_path,
 };
 use tpir_server_runtime::{GateFraction, Rejection, decode_request, read_request};
 use tpir_table::{Hash, MatrixId, VerifiedManifest};
@@ -42,11 +42,14 @@ pub(crate) fn create_router(relay: Arc<Relay>) -> Router {
     MatrixId::ALL.into_iter().fold(router, add_route).with_state(relay)
 }
 
-fn get_view(relay: &Relay, included_matrix: Option<MatrixId>) -> CacheableReply {
+fn get_view(relay: &Relay, included_matrix: Option<MatrixId>) -> (HeaderMap, CacheableReply) {
     let view = relay.views.get_current();
     let reply = included_matrix.map_or(&view.reply, |matrix| &view.complete_replies[matrix]);
+    let parts_header = view.parts_header.clone().filter(|_| included_matrix.is_none());
+    let headers = HeaderMap::from_iter(parts_header.map(|value| (HeaderName::from_static(PARTS_HEADER), value)));
     // A view lacks a quorum briefly after each root document, and readers wait for less than a cache would keep it.
-    ([(header::CACHE_CONTROL, if view.is_usable() { VIEW_CACHE_CONTROL } else { "no-store" })], reply.clone())
+    let cache_control = if view.is_usable() { VIEW_CACHE_CONTROL } else { "no-store" };
+    (headers, ([(header::CACHE_CONTROL, cache_control)], reply.clone()))
 }
 
 async fn handle_part(State(relay): State<Arc<Relay>>, Path(hash): Path<String>) -> (StatusCode, CacheableReply) {

@@ -84,6 +84,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         keys_part,
         announcements: std::array::from_fn(|index| Some(OPERATORS.announced_keys[index].announcement.clone())),
         preferred_operators: OperatorSet::ALL,
+        accepts_early_masks: true,
         candidates: vec![Candidate { manifest, operators: OperatorSet::ALL, metadata }],
     };
     let view_reply = &encode(&ViewReply { view: view.clone(), parts: parts.map(Into::into).into() });

@@ -50,7 +50,7 @@ pub use floor::Floor;
 pub(crate) use floor::Reservation;
 pub use lookup::{Lookup, LookupOptions, Step};
 pub use planner::{Planner, PlannerStep, Reader};
-pub use relayed::{RelayExchange, RelayRequest, WallClock};
+pub use relayed::{PreparedQuery, RelayExchange, RelayRequest, WallClock};
 pub use request::{Event, Request, RequestContext};
 pub use root_record::{DamagedRootRecord, RootRecord};
 pub use session::Session;

@@ -11,7 +11,7 @@ use tpir_table::INDEX_KEY_PREFIX;
 
 use super::exchange::ExchangeEventKind;
 use super::floor::Reservation;
-use super::relayed::{RelayExchange, RelayedFetch, RelayedStep};
+use super::relayed::{PreparedQuery, RelayExchange, RelayedFetch, RelayedStep};
 use super::title_search::count_lookups;
 use super::{
     Exchange, ExchangeEvent, FetchedRow, Floor, Lookup, LookupOptions, PUBLIC_PAGE_KEY, SearchKeys, Session, Step,
@@ -135,6 +135,15 @@ impl Planner {
     #[cfg(feature = "native")]
     pub(crate) fn with_group(self, pin: VersionPin, reservation: Arc<Reservation>) -> Self {
         Self { pin, reservation: Some(reservation), ..self }
+    }
+
+    /// Makes the first attempt complete `query`, unless that is outdated or is for another kind of operation. The result
+    /// may then be as old as that of a search. Call it before the first poll.
+    pub fn with_prepared_query(mut self, query: PreparedQuery) -> Self {
+        if let Some(fetch) = &mut self.relayed_fetch {
+            fetch.use_prepared_query(query);
+        }
+        self
     }
 
     /// Advances the operation and returns the driver's next step.

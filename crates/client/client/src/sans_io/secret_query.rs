@@ -2,7 +2,8 @@
 
 use rand::rngs::StdRng;
 use tpir_pir::{
-    OperatorId, QUORUM_SIZE, Quorum, Share, combine_mask_answers, decode_answers, generate_masks, generate_shares,
+    MaskCompletion, OperatorId, QUORUM_SIZE, Quorum, Share, combine_mask_answers, decode_answers, generate_masks,
+    generate_shares,
 };
 use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, VerifiedRow, validate_key, verify_half, verify_row};
 
@@ -51,6 +52,18 @@ impl SecretQuery {
             None => OperatorId::all().zip(generate_shares(group_count, row_index, rng)).collect(),
         };
         Sharing { row_index, is_full: quorum.is_none(), shares }
+    }
+
+    /// Returns the masks of `late_members`, who are the last two members of `completion`.
+    pub(super) fn complete_sharing(
+        &self,
+        snapshot: &Snapshot,
+        completion: MaskCompletion,
+        late_members: [OperatorId; 2],
+    ) -> Sharing {
+        let row_index = snapshot.metadata.directory.locate(&self.key);
+        let shares = late_members.into_iter().zip(completion.complete_masks(row_index)).collect();
+        Sharing { row_index, is_full: false, shares }
     }
 
     /// Returns whether every bit that `answers` decode to verifies, and keeps the row if so. The result depends only on

@@ -143,6 +143,10 @@ impl Session {
             .is_some()
     }
 
+    pub(super) fn is_same_session(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub(super) fn lock(&self) -> MutexGuard<'_, SessionState> {
         self.0.lock()
     }

@@ -2,6 +2,7 @@
 
 use tpir_protocol::{decode, encode};
 use tpir_search::{IndexError, Search, SearchFilter, SearchResults, Vocabulary};
+use tpir_table::Blob;
 
 use super::FetchedRow;
 use crate::{Refusal, RefusalReason};
@@ -63,6 +64,11 @@ impl SearchKeys {
 /// Returns the number of keys of [`TitleSearch::choose_keys`], without the term.
 pub(super) fn count_lookups(public_page: FetchedRow) -> usize {
     Vocabulary::count_lookups(&find_value(public_page).ok().flatten().unwrap_or_default())
+}
+
+/// Like [`count_lookups`], for a page that no lookup has returned yet.
+pub(super) fn count_page_lookups(public_page: &Blob) -> usize {
+    Vocabulary::count_lookups(&public_page.unpack().unwrap_or_default())
 }
 
 fn find_value(row: FetchedRow) -> Result<Option<Vec<u8>>, Refusal> {

@@ -2,6 +2,7 @@
 
 mod claims;
 mod keys;
+mod load_advice;
 mod parts;
 mod references;
 mod versions;
@@ -11,22 +12,25 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use arc_swap::{ArcSwap, Guard};
+use axum::http::HeaderValue;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tpir_pir::{OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::encode;
-use tpir_protocol::relay::{Candidate, KeyList, View, ViewReply};
+use tpir_protocol::relay::{Candidate, KeyList, View, ViewReply, format_parts_header};
 use tpir_sealing::{AnnouncementVerifier, VerifiedKey};
 use tpir_server_runtime::Node;
 use tpir_table::{Hash, PerMatrix, VerifiedManifest};
 
 use self::claims::Claims;
 use self::keys::KeySelector;
+use self::load_advice::LoadAdvice;
 use self::parts::PartStore;
 use self::references::Checkpoints;
 use self::versions::VersionCache;
+use crate::admission::Admission;
 use crate::metrics::Metrics;
 use crate::operators::Operators;
 
@@ -54,6 +58,8 @@ pub(crate) struct PublishedView {
     pub reply: Bytes,
     /// The same with the parts of each matrix.
     pub complete_replies: PerMatrix<Bytes>,
+    /// The value of [`tpir_protocol::relay::PARTS_HEADER`].
+    pub parts_header: Option<HeaderValue>,
     /// The offered keys, in order of operator id.
     pub keys: [Option<Arc<VerifiedKey>>; OPERATOR_COUNT],
     /// The candidates of this view and of earlier ones, the latest first.
@@ -63,6 +69,8 @@ pub(crate) struct PublishedView {
 pub(crate) struct ViewPublisher {
     node: Node,
     operators: Arc<Operators>,
+    admission: Arc<Admission>,
+    load_advice: LoadAdvice,
     metrics: Metrics,
     views: Arc<Views>,
     keys: KeySelector,
@@ -90,9 +98,10 @@ impl PublishedView {
 
 impl ViewPublisher {
     /// Publishes a first view, which has no candidates.
-    pub fn new(node: Node, operators: Arc<Operators>, metrics: Metrics) -> Self {
-        let (views, keys, versions, checkpoints) = Default::default();
-        let mut publisher = Self { node, operators, metrics, views, keys, versions, checkpoints, root: None };
+    pub fn new(node: Node, operators: Arc<Operators>, admission: Arc<Admission>, metrics: Metrics) -> Self {
+        let (load_advice, views, keys, versions, checkpoints) = Default::default();
+        let mut publisher =
+            Self { node, operators, admission, load_advice, metrics, views, keys, versions, checkpoints, root: None };
         publisher.update_view();
         publisher
     }
@@ -137,6 +146,7 @@ impl ViewPublisher {
             operators: claims.list_supporters(version.manifest.version),
             metadata: self.checkpoints.create_references(version, (index > 0).then(|| &*versions[0]), &mut parts, now),
         });
+        let (backlog_percent, is_shedding) = self.admission.describe_load(now.into_std());
         let view = View {
             candidates: candidates.collect(),
             root_serial: root.serial,
@@ -144,6 +154,7 @@ impl ViewPublisher {
             keys_part: parts.insert_part(encode(&key_list).into(), now),
             announcements: announced_keys.map(|announced| Some(announced?.announcement)),
             preferred_operators: claims.recommend_operators(),
+            accepts_early_masks: self.load_advice.update_advice(backlog_percent, is_shedding, now),
         };
         parts.evict_unused_parts(now);
 
@@ -174,6 +185,7 @@ impl ViewPublisher {
                 usable_operators,
                 responsive_operators,
                 reply,
+                parts_header: format_parts_header(&view).try_into().ok(),
                 complete_replies,
                 keys,
                 recent_manifests,

@@ -62,9 +62,13 @@ impl Lookup {
 
     /// Draws new masks for `quorum`, or else the shares of a full query.
     pub(in crate::sans_io) fn start_relayed_attempt(&mut self, snapshot: &Snapshot, quorum: Option<Quorum>) -> Sharing {
+        self.record_relayed_attempt(snapshot);
+        self.query.create_sharing(snapshot, quorum, &mut self.rng)
+    }
+
+    pub(in crate::sans_io) fn record_relayed_attempt(&mut self, snapshot: &Snapshot) {
         self.register_version(snapshot.manifest.version);
         (self.attempt_count, self.lacks_common_version) = (self.attempt_count + 1, false);
-        self.query.create_sharing(snapshot, quorum, &mut self.rng)
     }
 
     pub(in crate::sans_io) fn get_query(&mut self) -> &mut SecretQuery {

@@ -10,6 +10,7 @@ use tpir_protocol::sealing::{QueryContext, SealedQuery};
 use tpir_sealing::{PadSecret, VerifiedKey};
 
 use super::exchange::{QueryResult, RelayExchange};
+use super::offer::Offer;
 use crate::sans_io::lookup::Lookup;
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::secret_query::Sharing;
@@ -22,6 +23,8 @@ pub(super) struct AttemptPlan {
     /// The session's revision at which `keys` were verified.
     pub trust_revision: u32,
     pub snapshot: Snapshot,
+    /// Present while `snapshot` lacks the dictionary of this offer. No answer may be verified until then.
+    pub incomplete_offer: Option<Offer>,
     /// In ascending order. They are a quorum unless `is_full`.
     pub keys: Vec<(OperatorId, Arc<VerifiedKey>)>,
     pub is_full: bool,

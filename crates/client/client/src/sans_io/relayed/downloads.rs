@@ -33,8 +33,8 @@ impl Obstacle {
 }
 
 /// Returns the earliest arrival time of a view that a lookup in `matrix` may use at `now`.
-pub(super) fn compute_min_view_time(matrix: MatrixId, now: Duration) -> Duration {
-    now.saturating_sub(if matrix == MatrixId::Index { MAX_SEARCH_STATUS_AGE } else { MAX_STATUS_AGE })
+pub(super) fn compute_min_view_time(matrix: MatrixId, is_prepared: bool, now: Duration) -> Duration {
+    now.saturating_sub(if matrix == MatrixId::Index || is_prepared { MAX_SEARCH_STATUS_AGE } else { MAX_STATUS_AGE })
 }
 
 impl Session {
@@ -106,10 +106,16 @@ impl SessionState {
         }
     }
 
-    fn load_first_offer(&mut self, relay_index: usize, matrix: MatrixId, now: Duration) -> Result<(), Obstacle> {
-        let view = self.load_view(relay_index, matrix, compute_min_view_time(matrix, now))?;
+    /// Returns the offer that a first attempt would take, with the results of [`Self::load_offer`].
+    pub(super) fn load_first_offer(
+        &mut self,
+        relay_index: usize,
+        matrix: MatrixId,
+        now: Duration,
+    ) -> Result<(Offer, Snapshot, Bytes), Obstacle> {
+        let view = self.load_view(relay_index, matrix, compute_min_view_time(matrix, false, now))?;
         let offer = self.iterate_offers(&view, 0).next().ok_or(Obstacle::UnusableView(FailureCause::NoQuorum))?;
-        self.load_offer(&view, &offer, matrix).map(drop)
+        self.load_offer(&view, &offer, matrix).map(|(snapshot, keys_part)| (offer, snapshot, keys_part))
     }
 
     /// Processes the root document of `view`, which is the relay's current one, if it can tell the session anything.

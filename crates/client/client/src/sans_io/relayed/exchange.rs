@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tpir_pir::OperatorSet;
 use tpir_protocol::relay::{
     MAX_PART_BYTES, MAX_VIEW_BYTES, MAX_VIEW_REPLY_BYTES, PART_PATH_PREFIX, RELAYED_QUERY_PATH, RelayedOutcome,
@@ -38,7 +39,11 @@ pub struct RelayExchange {
     progress: Progress,
     timeout: Duration,
     is_rate_limited: bool,
+    reply_slot: Option<ReplySlot>,
 }
+
+/// Receives the result of a query instead of its event, since no planner may exist yet.
+pub(super) type ReplySlot = Arc<Mutex<Option<QueryResult>>>;
 
 enum Purpose {
     Download(Download),
@@ -48,6 +53,7 @@ enum Purpose {
 /// A reply that the session has processed.
 pub(in crate::sans_io) enum RelayEvent {
     DownloadEnded,
+    SlotFilled,
     Query { attempt_id: u64, members: OperatorSet, result: QueryResult },
 }
 
@@ -115,7 +121,11 @@ impl RelayExchange {
         now: Duration,
     ) -> Self {
         let (session, progress) = (session.clone(), Progress::new(now));
-        Self { request, session, relay_index, purpose, progress, timeout, is_rate_limited: false }
+        Self { request, session, relay_index, purpose, progress, timeout, is_rate_limited: false, reply_slot: None }
+    }
+
+    pub(super) fn with_reply_slot(self, slot: ReplySlot) -> Self {
+        Self { reply_slot: Some(slot), ..self }
     }
 
     pub fn get_request(&self) -> &RelayRequest {
@@ -185,7 +195,13 @@ impl RelayExchange {
                     None if self.is_rate_limited => QueryResult::Overloaded,
                     None => QueryResult::NoReply,
                 };
-                RelayEvent::Query { attempt_id, members, result }
+                match &self.reply_slot {
+                    Some(slot) => {
+                        *slot.lock() = Some(result);
+                        RelayEvent::SlotFilled
+                    }
+                    None => RelayEvent::Query { attempt_id, members, result },
+                }
             }
         };
         ExchangeEvent(ExchangeEventKind::Relay(event))

@@ -1,5 +1,7 @@
 //! The state machine that fetches the rows of an operation's lookups through relays, until it hands them to the direct path.
 
+mod completion;
+mod dictionary;
 mod preparation;
 
 use std::collections::VecDeque;
@@ -8,6 +10,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::completion::EarlyQuery;
 use super::attempt::RelayedAttempt;
 use super::exchange::{RelayEvent, RelayExchange};
 use super::relays::{Download, FailureCause, Relays};
@@ -52,6 +55,9 @@ pub(in crate::sans_io) struct RelayedFetch {
     /// The number of restarts that the relay in use has caused.
     expiry_count: u32,
     attempt: Option<RelayedAttempt>,
+    early_query: Option<EarlyQuery>,
+    /// Whether the driver has prepared the operation, which may then use a view as old as that of a search.
+    is_prepared: bool,
     /// The operation's own outstanding downloads, whose events will wake it.
     download_count: usize,
     restores_relay_at: Option<Duration>,
@@ -92,6 +98,8 @@ impl RelayedFetch {
             relay_count: 0,
             expiry_count: 0,
             attempt: None,
+            early_query: None,
+            is_prepared: false,
             download_count: 0,
             restores_relay_at: None,
         })
@@ -105,6 +113,7 @@ impl RelayedFetch {
     /// Forgets the attempt of the previous round, if that has ended without it.
     pub fn start_round(&mut self) {
         self.attempt = None;
+        self.early_query.take_if(|query| matches!(query, EarlyQuery::Completed(_)));
     }
 
     pub fn pop_exchange(&mut self) -> Option<RelayExchange> {
@@ -114,6 +123,7 @@ impl RelayedFetch {
     pub fn handle_event(&mut self, event: RelayEvent) {
         match event {
             RelayEvent::DownloadEnded => self.download_count = self.download_count.saturating_sub(1),
+            RelayEvent::SlotFilled => {}
             RelayEvent::Query { attempt_id, members, result } => {
                 if let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.plan.id == attempt_id) {
                     attempt.record_result(members, result);
@@ -128,14 +138,17 @@ impl RelayedFetch {
         let allows_direct_path = self.session.lock().get_relays().allows_direct_path;
         let deadline = self.compute_deadline(&requirements, now);
         let result = match self.attempt.take() {
+            Some(attempt) if attempt.plan.incomplete_offer.is_some() => {
+                self.await_dictionary(attempt, &requirements, now)
+            }
             Some(attempt) => self.await_answers(attempt, lookups, &requirements, now),
             None if allows_direct_path && requirements.renewal_count > MAX_RENEWAL_COUNT => Err(Interruption::GoDirect),
             None if allows_direct_path && deadline.is_some_and(|deadline| now >= deadline) => {
                 Err(Interruption::GoDirect)
             }
-            None => {
+            None => self.advance_early_query(lookups, &requirements, now).unwrap_or_else(|| {
                 self.select_relay(&requirements, now).and_then(|()| self.start_attempt(lookups, &requirements, now))
-            }
+            }),
         };
         match result {
             Ok(()) => {}

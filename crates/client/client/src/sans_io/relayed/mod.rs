@@ -5,14 +5,17 @@
 
 mod attempt;
 mod downloads;
+mod early_masks;
 mod exchange;
 mod fetch;
 mod keys;
 mod offer;
 mod offers;
+mod prefetched_view;
 mod relays;
 mod retries;
 
+pub use early_masks::PreparedQuery;
 pub(super) use exchange::RelayEvent;
 pub use exchange::{RelayExchange, RelayRequest};
 pub(super) use fetch::{RelayedFetch, RelayedStep};

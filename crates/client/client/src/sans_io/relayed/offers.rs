@@ -85,6 +85,18 @@ impl SessionState {
     }
 }
 
+impl SessionState {
+    /// Returns metadata of `offer` that has only its verified directory. It can locate a row, and must decode none.
+    pub(super) fn assemble_directory(&mut self, offer: &Offer, matrix: MatrixId) -> Option<Snapshot> {
+        let (parts, diffs) = offer.view.resolve_metadata(offer.candidate_index, matrix)?;
+        let mut metadata =
+            decode_metadata(self.get_relays(), MetadataParts { dictionary: None, public_page: None, ..parts })?;
+        diffs.iter().try_for_each(|diff| metadata.directory.apply(diff)).ok()?;
+        offer.manifest.matrices[matrix].verify_directory(&metadata.directory).ok()?;
+        Some(Snapshot { manifest: offer.manifest.clone(), matrix, metadata: metadata.into() })
+    }
+}
+
 fn decode_metadata(relays: &mut Relays, parts: MetadataParts) -> Option<MatrixMetadata> {
     Some(MatrixMetadata {
         directory: decode::<PackedDirectory>(&relays.find_part(&parts.checkpoint)?).ok()?.unpack().ok()?,

@@ -42,7 +42,7 @@ pub(in crate::sans_io) struct Relays {
     pub(super) recent_offers: VecDeque<Offer>,
     /// When an attempt last asked for the view to be included in its reply. `None` before the first attempt.
     pub(super) view_requested_at: Option<Duration>,
-    current_index: Option<usize>,
+    pub(super) current_index: Option<usize>,
     /// The most recently used comes first.
     parts: VecDeque<(Hash, Bytes)>,
 }
@@ -155,6 +155,10 @@ impl Relays {
         });
         self.current_index = ranks.min().map(|(_, index)| index);
         self.current_index
+    }
+
+    pub(super) fn is_accepting_requests(&self, relay_index: usize, now: Duration) -> bool {
+        self.relays.get(relay_index).is_some_and(|relay| relay.failure.is_none() && now >= relay.retry_at)
     }
 
     pub(super) fn count_working_relays(&self) -> usize {

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tpir_client::sans_io::{
-    Exchange, Floor, LookupOptions, Planner, PlannerStep, Reader, RelayExchange, Session, TitleSearch,
+    Exchange, ExchangeEvent, Floor, LookupOptions, Planner, PlannerStep, PreparedQuery, Reader, RelayExchange, Session,
+    TitleSearch,
 };
 use tpir_client::{ClientConfig, EndpointPolicy, FetchedRow, Refusal, SearchResults};
 use tpir_pir::OperatorId;
 use tpir_protocol::relay::RelayedQuery;
+use tpir_table::MatrixId;
 
 use super::model::{Model, RelayedRequest, UNIX_ORIGIN};
 use crate::driver::{Response, START_TIME, SentRequest};
@@ -29,6 +31,9 @@ pub struct TestClient<'a> {
     /// The operators on the direct path.
     pub model: Model,
     pub respond: Responder<'a>,
+    /// The next lookup or search takes it.
+    pub prepared_query: Option<PreparedQuery>,
+    pub wall_clock_offset_ms: i64,
     wall_clock: Arc<Mutex<Duration>>,
     replies: VecDeque<(Duration, AnyExchange, Response)>,
 }
@@ -73,6 +78,8 @@ impl<'a> TestClient<'a> {
             direct_requests: Vec::new(),
             model: model.clone(),
             respond: Box::new(respond),
+            prepared_query: None,
+            wall_clock_offset_ms: 0,
             wall_clock,
             replies: VecDeque::new(),
         }
@@ -87,7 +94,36 @@ impl<'a> TestClient<'a> {
         Ok((outcome.version(), self.now - started_at))
     }
 
-    pub fn fetch_row(&mut self, mut planner: Planner) -> Result<FetchedRow, Refusal> {
+    /// Runs the rounds of a preparation.
+    pub fn load_metadata(&mut self, matrix: MatrixId) {
+        for _ in 0..Session::MAX_RELAYED_PREPARATION_ROUND_COUNT {
+            self.update_wall_clock();
+            let exchanges = self.reader.session.prepare_relayed(&[matrix], generate_seed(), self.now);
+            exchanges.into_iter().flatten().for_each(|exchange| self.send_to_relay(exchange));
+            while let Some((time, exchange, response)) = self.replies.pop_front() {
+                self.finish_exchange(time, exchange, response);
+            }
+        }
+    }
+
+    /// The reply to the early masks is delivered during the next operation, with the time of its arrival.
+    pub fn prepare_query(&mut self, matrix: MatrixId) -> Option<PreparedQuery> {
+        self.load_metadata(matrix);
+        let (query, exchange) = self.reader.session.prepare_query(matrix, generate_seed(), self.now)?;
+        exchange.into_iter().for_each(|exchange| self.send_to_relay(exchange));
+        Some(query)
+    }
+
+    fn add_prepared_query(&mut self, planner: Planner) -> Planner {
+        let Some(query) = self.prepared_query.take() else { return planner };
+        while let Some((time, exchange, response)) = self.replies.pop_front_if(|(time, ..)| *time <= self.now) {
+            self.finish_exchange(time, exchange, response);
+        }
+        planner.with_prepared_query(query)
+    }
+
+    pub fn fetch_row(&mut self, planner: Planner) -> Result<FetchedRow, Refusal> {
+        let mut planner = self.add_prepared_query(planner);
         let mut last_row = None;
         while let PlannerStep::FindRecord(row) = self.run_planner(&mut planner)? {
             last_row = Some(row);
@@ -96,7 +132,7 @@ impl<'a> TestClient<'a> {
     }
 
     pub fn run_search(&mut self, term: &str) -> Result<SearchResults, Refusal> {
-        let (mut planner, mut results) = (self.reader.start_search(self.now), None);
+        let (mut planner, mut results) = (self.add_prepared_query(self.reader.start_search(self.now)), None);
         loop {
             match self.run_planner(&mut planner)? {
                 PlannerStep::ChooseKeys { public_page } => {
@@ -138,7 +174,7 @@ impl<'a> TestClient<'a> {
     /// Returns the next step that depends on a key or ends the operation.
     pub fn run_planner(&mut self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
         loop {
-            *self.wall_clock.lock() = *UNIX_ORIGIN + self.now;
+            self.update_wall_clock();
             match planner.poll(self.now) {
                 PlannerStep::Send(exchange) => {
                     let request = exchange.get_request();
@@ -156,21 +192,28 @@ impl<'a> TestClient<'a> {
                     self.direct_requests.push(sent);
                     self.schedule_reply(exchange.get_deadline(), AnyExchange::Operator(exchange), response);
                 }
-                PlannerStep::SendToRelay(exchange) => {
-                    let request = exchange.get_request();
-                    let (url, path, body) = (request.base_url.to_string(), request.path.clone(), request.body.clone());
-                    let sent = RelayedRequest { time: self.now, url, path, body };
-                    let response = (self.respond)(&sent);
-                    assert!(response.body.as_ref().is_none_or(|body| body.len() <= request.max_reply_bytes));
-                    self.relay_requests.push(sent);
-                    self.schedule_reply(exchange.get_deadline(), AnyExchange::Relay(exchange), response);
-                }
+                PlannerStep::SendToRelay(exchange) => self.send_to_relay(exchange),
                 PlannerStep::WaitUntil(time) => self.deliver_next_reply(planner, time),
                 PlannerStep::PersistFloor(_) => {}
                 PlannerStep::Refuse(refusal) => return Err(refusal),
                 step => return Ok(step),
             }
         }
+    }
+
+    fn update_wall_clock(&self) {
+        let (time, offset) = (*UNIX_ORIGIN + self.now, Duration::from_millis(self.wall_clock_offset_ms.unsigned_abs()));
+        *self.wall_clock.lock() = if self.wall_clock_offset_ms < 0 { time - offset } else { time + offset };
+    }
+
+    fn send_to_relay(&mut self, exchange: RelayExchange) {
+        let request = exchange.get_request();
+        let (url, path, body) = (request.base_url.to_string(), request.path.clone(), request.body.clone());
+        let sent = RelayedRequest { time: self.now, url, path, body };
+        let response = (self.respond)(&sent);
+        assert!(response.body.as_ref().is_none_or(|body| body.len() <= request.max_reply_bytes));
+        self.relay_requests.push(sent);
+        self.schedule_reply(exchange.get_deadline(), AnyExchange::Relay(exchange), response);
     }
 
     fn schedule_reply(&mut self, deadline: Duration, exchange: AnyExchange, response: Response) {
@@ -184,14 +227,18 @@ impl<'a> TestClient<'a> {
             assert!(wake_time > self.now, "the planner would spin");
             return self.now = wake_time;
         };
+        planner.handle_event(self.finish_exchange(time, exchange, response));
+    }
+
+    fn finish_exchange(&mut self, time: Duration, exchange: AnyExchange, response: Response) -> ExchangeEvent {
         self.now = self.now.max(time);
         let body = response.body.map(Into::into);
-        planner.handle_event(match exchange {
+        match exchange {
             AnyExchange::Operator(exchange) => exchange.finish(body, time),
             AnyExchange::Relay(mut exchange) => {
                 response.rate_limit.inspect(|&header| exchange.record_rate_limit(header, time));
                 exchange.finish(body, time)
             }
-        });
+        }
     }
 }

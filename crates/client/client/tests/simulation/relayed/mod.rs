@@ -3,6 +3,7 @@
 mod driver;
 mod model;
 
+mod early_masks;
 mod faults;
 mod lookups;
 mod overload;

@@ -54,6 +54,7 @@ pub struct Model {
     pub candidate_ages: Vec<Duration>,
     /// Applied to each operator's announcement before the relay shows it.
     pub modify_key: Rc<dyn Fn(OperatorId, AnnouncedKey) -> Option<AnnouncedKey>>,
+    pub accepts_early_masks: bool,
     pub parts: HashMap<String, Bytes>,
 }
 
@@ -81,6 +82,7 @@ impl Model {
             liars: OperatorSet::default(),
             candidate_ages: vec![Duration::ZERO],
             modify_key: Rc::new(|_, key| Some(key)),
+            accepts_early_masks: true,
             parts: HashMap::new(),
         }
     }
@@ -167,6 +169,7 @@ impl Model {
             keys_part: add_part(encode(&keys), included_matrix.is_some()),
             announcements: std::array::from_fn(|index| Some(announced[index].clone()?.announcement)),
             preferred_operators: OperatorSet::ALL,
+            accepts_early_masks: self.accepts_early_masks,
             candidates,
         };
         encode(&ViewReply { view, parts })

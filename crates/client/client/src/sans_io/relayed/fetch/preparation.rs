@@ -89,10 +89,16 @@ impl RelayedFetch {
         now: Duration,
     ) -> Result<Preparation, Obstacle> {
         let matrix = requirements.matrix;
-        let min_view_time = *progress.min_view_time.get_or_insert(compute_min_view_time(matrix, now));
+        let min_view_time = *progress.min_view_time.get_or_insert(compute_min_view_time(matrix, self.is_prepared, now));
         let view = state.load_view(relay_index, matrix, min_view_time)?;
         let offer = self.choose_offer(state, &view, progress, requirements)?;
-        let (snapshot, keys_part) = state.load_offer(&view, &offer, matrix)?;
+        let (snapshot, keys_part, incomplete_offer) = match state.load_offer(&view, &offer, matrix) {
+            Ok((snapshot, keys_part)) => (snapshot, keys_part, None),
+            Err(obstacle) => {
+                let loaded = state.load_offer_without_dictionary(relay_index, &view, &offer, matrix, &obstacle);
+                loaded.map(|(snapshot, keys_part)| (snapshot, keys_part, Some(offer.clone()))).ok_or(obstacle)?
+            }
+        };
         state.get_relays().remember_offer(&offer);
         if requirements.is_public_page && self.is_search {
             return Ok(Preparation::PublicPage(snapshot));
@@ -105,7 +111,16 @@ impl RelayedFetch {
         *requested_at = requested_at.filter(|_| !needs_view).or(Some(now));
         let (id, trust_revision, is_full) =
             (state.allocate_round_id(), state.trust_revision, progress.retries.needs_full_query());
-        Ok(Preparation::Attempt(AttemptPlan { id, relay_index, trust_revision, snapshot, keys, is_full, needs_view }))
+        Ok(Preparation::Attempt(AttemptPlan {
+            id,
+            relay_index,
+            trust_revision,
+            snapshot,
+            incomplete_offer,
+            keys,
+            is_full,
+            needs_view,
+        }))
     }
 
     fn choose_offer(
@@ -133,7 +148,7 @@ impl RelayedFetch {
     }
 
     /// Starts those of `downloads` that no concurrent operation has started.
-    fn await_downloads(
+    pub(super) fn await_downloads(
         &mut self,
         state: &mut SessionState,
         relay_index: usize,
