@@ -6,13 +6,13 @@ prepare_node
 prepare_rust_build
 prepare_clang
 
-run_with_wasm_toolchain cargo build --package tpir-wasm --target "$WASM_TARGET" --profile wasm \
-  --target-dir "$CARGO_TARGET_DIR/web" \
+run_with_wasm_toolchain cargo build --package tpir-wasm --lib --example lookup_module --example search_module \
+  --target "$WASM_TARGET" --profile wasm --target-dir "$CARGO_TARGET_DIR/web" \
   --config "target.$WASM_TARGET.rustflags = ['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo', '--cfg=sha2_backend_soft=\"compact\"']"
 rm -rf web/generated web/lib web/wasm web/dist/site
 cargo run --package tpir-wasm --example generate_bindings \
   --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
-  "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm" web/wasm
+  web/wasm "$CARGO_TARGET_DIR/web/$WASM_TARGET"/wasm/{tpir_wasm,examples/lookup_module,examples/search_module}.wasm
 
 install_node_packages
 cd web

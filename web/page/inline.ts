@@ -2,8 +2,11 @@
 
 import { getElement } from "./dom.js";
 import { formatMessage, translateDocument } from "./localization.js";
+import { startPrefetch } from "./prefetch.js";
 import { settings } from "./settings.js";
 import { showMessage, startProgress } from "./status.js";
+
+startPrefetch();
 
 /** Leaves the latest submission for main.js, which stops the event before it reaches this listener. */
 addEventListener("submit", (event) => {

@@ -1,31 +1,20 @@
 // Connects the page's controls to the client. It puts no term, key or title in the URL, the history or the tab's title.
 
-import { type Client, type ClientConfig, createClient, type OperationOptions } from "../src/browser.js";
+import type { Client, OperationOptions } from "../src/browser.js";
 import { renderTitle } from "../src/renderer/title.js";
-import { getElement, readMetaJson } from "./dom.js";
+import { getElement } from "./dom.js";
 import { describeError } from "./errors.js";
 import { closeGuides, showGuide, showPendingGuide } from "./guide-history.js";
 import { drawGuide } from "./guide-view.js";
 import { connectHome } from "./home-view.js";
 import { formatMessage } from "./localization.js";
 import { createPostcodeKey, describeNearbyKey, locateCellKey } from "./nearby-keys.js";
-import { measureClockOffsetMs } from "./origin-clock.js";
 import { describeResults, showHits } from "./results-view.js";
 import { createSearchFilter } from "./search-filter.js";
 import { settings } from "./settings.js";
 import { takeSharedKey } from "./shared-link.js";
+import { config, pendingClient, pendingRenderer } from "./startup.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
-
-/** A reader repeats a refused request, which operators see. The longer deadline makes that rare on a slow phone. */
-const DECODING_ALLOWANCE_MS = 100;
-
-const config = readMetaJson<ClientConfig>("config");
-const pendingClient = createClient(config, {
-  wasmUrl: getElement<HTMLLinkElement>("module").href,
-  clockOffsetMs: config.relay_urls?.length ? measureClockOffsetMs() : 0,
-});
-/** Every visit loads it at the same moment, so its request reveals nothing about a guide. */
-const pendingRenderer = import("../src/renderer/index.js");
 
 interface Action {
   kind: "searching" | "opening" | "locating";
@@ -51,7 +40,6 @@ async function runAction<T>(
   startProgress(action.kind);
   try {
     const result = await request(await pendingClient, {
-      decodingAllowanceMs: DECODING_ALLOWANCE_MS,
       onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
     });
     if (currentAction === action) showResult(result);
@@ -195,7 +183,7 @@ Promise.all([pendingPreparation, pendingRenderer]).catch(() => showMessage("aler
 connectHome({
   // A reader who came by a link, or has already started, is not made to share the connection with this lookup.
   pendingStart: pendingPreparation.then(() => !hasStartedAction),
-  fetchRecord: async (key) => (await pendingClient).get(key, { decodingAllowanceMs: DECODING_ALLOWANCE_MS }),
+  fetchRecord: async (key) => (await pendingClient).get(key),
   pendingRenderer,
   onKeyLink: followKeyLink,
 });

@@ -1,22 +1,8 @@
-// Bundles src/ into lib/. Phones download them, so the workers, which hold the bindings, are minified.
+// Bundles src/ into lib/.
 
 import { mkdir, readFile, writeFile } from "node:fs/promises";
-import { type BuildOptions, build } from "esbuild";
-import { BROWSER_TARGETS } from "./browser-targets.js";
-
-async function bundleWorker(entryPoint: string, options: BuildOptions): Promise<string> {
-  const { outputFiles } = await build({
-    ...options,
-    entryPoints: [entryPoint],
-    bundle: true,
-    minify: true,
-    target: BROWSER_TARGETS,
-    // The bindings use it only to locate the module, which the worker receives compiled.
-    define: { "import.meta.url": "undefined" },
-    write: false,
-  });
-  return outputFiles[0]?.text ?? "";
-}
+import { build } from "esbuild";
+import { bundleWorker } from "./bundle-worker.js";
 
 /** The entry points import these strings, because an application's bundler would leave separate files behind. */
 async function writeStringModule(name: string, text: string): Promise<void> {

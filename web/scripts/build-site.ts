@@ -1,52 +1,99 @@
 // Bundles page/ into dist/site. `tpir web` later fills in the remaining placeholders of index.html.
 
 import { createHash } from "node:crypto";
-import { copyFile, readdir, readFile, writeFile } from "node:fs/promises";
-import { gzipSync } from "node:zlib";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { resolve } from "node:path";
+import { brotliCompressSync, gzipSync } from "node:zlib";
 import { type BuildOptions, build, type Plugin } from "esbuild";
 import messages from "../page/messages.json" with { type: "json" };
 import rendererMessages from "../src/renderer/messages.json" with { type: "json" };
 import { BROWSER_TARGETS } from "./browser-targets.js";
+import { bundleWorker } from "./bundle-worker.js";
 
 const OUTPUT_DIRECTORY = "dist/site";
 const COMMON_OPTIONS: BuildOptions = { bundle: true, minify: true, target: BROWSER_TARGETS };
-/** The page loads the package's build of the renderer as a module of its own. */
-const EXTERNAL_RENDERER_PLUGIN: Plugin = {
-  name: "external-renderer",
+/** `NAME_HASH_LENGTH` in the relay, which lets browsers keep such files for good. */
+const NAME_HASH_LENGTH = 16;
+
+/** Gives the worker the bindings of the two parts of the module, instead of those of the whole. */
+const SPLIT_MODULE_PLUGIN: Plugin = {
+  name: "split-module",
   setup: ({ onResolve }) =>
-    onResolve({ filter: /\/renderer\/index\.js$/ }, () => ({ path: "./renderer.js", external: true })),
+    onResolve({ filter: /\/tpir_wasm\.js$/ }, ({ importer }) => ({
+      path: resolve(importer.endsWith("search-bindings.ts") ? "wasm/search_module.js" : "wasm/lookup_module.js"),
+    })),
 };
 
-async function buildHtml(): Promise<string> {
-  const { outputFiles } = await build({ ...COMMON_OPTIONS, entryPoints: ["page/inline.ts"], write: false });
-  const script = outputFiles[0]?.text ?? "";
+async function writeCompressedFiles(name: string, content: Uint8Array | string): Promise<string> {
+  const path = `${OUTPUT_DIRECTORY}/${name}`;
+  await writeFile(path, content);
+  await writeFile(`${path}.gz`, gzipSync(content, { level: 9 }));
+  await writeFile(`${path}.br`, brotliCompressSync(content));
+  return name;
+}
+
+/** Returns the file's name, which has the hash of `content` before the extension of `plainName`. */
+function writeAsset(plainName: string, content: Uint8Array | string): Promise<string> {
+  const hash = createHash("sha256").update(content).digest("hex").slice(0, NAME_HASH_LENGTH);
+  return writeCompressedFiles(plainName.replace(".", `.${hash}.`), content);
+}
+
+async function bundleFile(entryPoint: string, options: BuildOptions = {}): Promise<string> {
+  const { outputFiles } = await build({ ...COMMON_OPTIONS, ...options, entryPoints: [entryPoint], write: false });
+  return outputFiles[0]?.text ?? "";
+}
+
+/** The page loads the package's build of the renderer as a module of its own, and has its own build of the worker. */
+function createPagePlugin(rendererName: string, workerSource: string): Plugin {
+  return {
+    name: "page",
+    setup({ onResolve, onLoad }) {
+      onResolve({ filter: /\/renderer\/index\.js$/ }, () => ({ path: `./${rendererName}`, external: true }));
+      onLoad({ filter: /browser-worker-source\.js$/ }, () => ({ contents: workerSource, loader: "text" }));
+    },
+  };
+}
+
+/** `assetNames` maps the plain names in index.html to those of the files. */
+async function buildHtml(assetNames: Map<string, string>): Promise<string> {
+  const [script, style] = [await bundleFile("page/inline.ts"), await bundleFile("page/style.css")];
+  const formatHash = (source: string): string => `sha256-${createHash("sha256").update(source).digest("base64")}`;
   return (await readFile("page/index.html", "utf8"))
     .replace(/\s*<!--.*?-->/gs, "")
+    .replace(/(?<==")\w+\.\w+(?=")/g, (name) => assetNames.get(name) ?? name)
     .replace(/data-message>(\w+)</g, (_, name: keyof typeof messages) => {
       const text = messages[name];
       if (typeof text !== "string" || /[<&]/.test(text)) throw new Error(`message ${name} cannot be static text`);
       return `data-message="${name}">${text}<`;
     })
-    .replace("%INLINE_SCRIPT_HASH%", `sha256-${createHash("sha256").update(script).digest("base64")}`)
+    .replace("%INLINE_SCRIPT_HASH%", formatHash(script))
+    .replace("%INLINE_STYLE_HASH%", formatHash(style))
+    .replace("<style data-inline>", () => `<style>${style}`)
     .replace("<script data-inline>", () => `<script>${script}`);
 }
 
-await build({
-  ...COMMON_OPTIONS,
-  entryPoints: ["page/main.ts", "page/preview.ts", "page/style.css", "page/icon.svg"],
-  outdir: OUTPUT_DIRECTORY,
-  loader: { ".svg": "copy" },
+await mkdir(OUTPUT_DIRECTORY, { recursive: true });
+const scriptOptions: BuildOptions = {
   format: "esm",
-  plugins: [EXTERNAL_RENDERER_PLUGIN],
-});
-await copyFile("lib/renderer.js", `${OUTPUT_DIRECTORY}/renderer.js`);
-await copyFile("wasm/tpir_wasm_bg.wasm", `${OUTPUT_DIRECTORY}/tpir_wasm_bg.wasm`);
-for (const name of await readdir(OUTPUT_DIRECTORY)) {
-  const path = `${OUTPUT_DIRECTORY}/${name}`;
-  await writeFile(`${path}.gz`, gzipSync(await readFile(path), { level: 9 }));
+  plugins: [
+    createPagePlugin(
+      await writeAsset("renderer.js", await readFile("lib/renderer.js")),
+      await bundleWorker("src/workers/browser-main.ts", { format: "iife", plugins: [SPLIT_MODULE_PLUGIN] }),
+    ),
+  ],
+};
+await writeCompressedFiles("icon.svg", await readFile("page/icon.svg"));
+const assetNames = new Map<string, string>();
+for (const [plainName, content] of Object.entries({
+  "main.js": await bundleFile("page/main.ts", scriptOptions),
+  "preview.js": await bundleFile("page/preview.ts", scriptOptions),
+  "lookup.wasm": await readFile("wasm/lookup_module_bg.wasm"),
+  "search.wasm": await readFile("wasm/search_module_bg.wasm"),
+})) {
+  assetNames.set(plainName, await writeAsset(plainName, content));
 }
 await writeFile(
   `${OUTPUT_DIRECTORY}/messages.json`,
   `${JSON.stringify({ ...messages, ...rendererMessages }, null, 2)}\n`,
 );
-await writeFile(`${OUTPUT_DIRECTORY}/index.html`, await buildHtml());
+await writeFile(`${OUTPUT_DIRECTORY}/index.html`, await buildHtml(assetNames));

@@ -11,6 +11,8 @@ export type { Client };
 export interface BrowserClientOptions extends ClientOptions {
   /** The URL of `tpir_wasm_bg.wasm`, for bundlers that do not resolve `new URL(..., import.meta.url)`. */
   wasmUrl?: string | URL;
+  /** @internal Replaces `wasmUrl`. */
+  module?: Promise<WebAssembly.Module>;
 }
 
 declare const trustedTypes:
@@ -42,5 +44,5 @@ async function compileModule(wasmUrl: string | URL | undefined): Promise<WebAsse
 
 /** Creates a client that contacts each operator's `browser_urls` and keeps its floor in IndexedDB. */
 export async function createClient(config: ClientConfig, options: BrowserClientOptions = {}): Promise<Client> {
-  return Client.open(() => getWorkerPair(() => compileModule(options.wasmUrl)), config, options);
+  return Client.open(() => getWorkerPair(() => options.module ?? compileModule(options.wasmUrl)), config, options);
 }

@@ -59,10 +59,14 @@ export class Client {
     }
     const state: ClientState = { floorStore, onOutdatedConfig, floor: 0n, rootRecords: [] };
     const floorLocation = floorStore ? "application" : floorStore === null ? "memory" : "platform";
-    let config = configuration;
+    const { sendsMasksEarly, hasDeviceAllowance, searchModuleUrl } = options;
+    let [config, pendingView] = [configuration, options.prefetchedView];
     const register = async (): Promise<Registration> => {
       const workers = await getWorkers();
       const clockOffsetMs = await pendingClockOffsetMs;
+      // It is outdated when workers are replaced.
+      const prefetchedView = await pendingView;
+      pendingView = undefined;
       const clientId = workers.allocateId();
       workers.clients.set(clientId, state);
       try {
@@ -77,6 +81,10 @@ export class Client {
           floorLocation,
           exchangesReservations,
           previousState,
+          sendsMasksEarly,
+          hasDeviceAllowance,
+          searchModuleUrl,
+          prefetchedView,
         } as const;
         await workers.retainProcess(workers.network.callMethod("addClient", clientId, settings));
         return { workers, clientId };

@@ -64,7 +64,24 @@ export interface ClientOptions {
    * fewer operators to spare. The default prints `message` with `console.warn`.
    */
   onOutdatedConfig?: (message: string) => void;
+  /**
+   * Makes each preparation end by sending three of the next operation's five masks through a relay, unless the relay is
+   * busy. That operation is faster, and may read a version up to 20 s older. If none follows, operators have scanned in vain.
+   */
+  sendsMasksEarly?: boolean;
+  /** @internal Lengthens each decoding deadline by up to 100 ms, according to the speed of the device. */
+  hasDeviceAllowance?: boolean;
+  /** @internal The code of searches, if the workers' module lacks it. */
+  searchModuleUrl?: string;
+  /** @internal */
+  prefetchedView?: Promise<PrefetchedView | undefined>;
 }
+
+/** @internal A relay's reply to a request for its view, with status 200 or 429. */
+export type PrefetchedView = { relayUrl: string } & (
+  | { body: Uint8Array; latencyMs: number }
+  | { retryAfter: string | undefined }
+);
 
 export interface Progress {
   /** The bytes of all replies to one lookup or search so far. */

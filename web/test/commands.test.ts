@@ -25,7 +25,7 @@ describe("the command line", () => {
   test("web export writes the site once, with its policy and without local paths", async () => {
     await runExport(cluster.configFile, "dist/site");
     const output = join(cluster.temporaryDirectory, "site");
-    assert.deepEqual(await readdir(output), await readdir("dist/site"));
+    assert.deepEqual(await readdir(output), [...(await readdir("dist/site")), "index.html.gz"].sort());
     const html = await readFile(join(output, "index.html"), "utf8");
     assert.match(html, /default-src 'none';.* connect-src 'self'( http:\/\/127\.0\.0\.1:\d+\/){7};/);
     assert.match(html, /<title>&lt;Q&amp;A&gt;<\/title>/);
@@ -34,7 +34,7 @@ describe("the command line", () => {
   });
 
   test("web export rejects missing assets and malformed browser URLs", async () => {
-    await assert.rejects(runExport(cluster.configFile, "page"), { code: 2, stderr: /has no tpir_wasm_bg\.wasm/ });
+    await assert.rejects(runExport(cluster.configFile, "page"), { code: 2, stderr: /has no \.wasm file/ });
     const configFile = join(cluster.temporaryDirectory, "malformed.toml");
     await writeFile(configFile, (await readFile(cluster.configFile, "utf8")).replace("http://", "ftp://"));
     await assert.rejects(runExport(configFile, "dist/site"), { code: 2, stderr: /browser URL "ftp:/ });

@@ -37,7 +37,7 @@ const TRANSLATIONS = {
 let deployment: ProxiedDeployment;
 let server: TestServer;
 let pageUrl: string;
-/** The server sends main.js once this has resolved, and fails the request if it rejects. */
+/** The server sends the main script once this has resolved, and fails the request if it rejects. */
 let scriptGate: Promise<void> | undefined;
 
 async function exportSite(): Promise<string> {
@@ -60,10 +60,9 @@ describe("the exported page over HTTPS", () => {
     server = await startServer(async (request, response) => {
       if (!request.url?.startsWith("/guides/")) return void response.writeHead(404).end();
       const name = request.url === "/guides/" ? "index.html" : basename(request.url);
-      if (name === "main.js") await scriptGate;
-      const isCompressed = name !== "index.html";
-      const body = await readFile(join(siteDirectory, isCompressed ? `${name}.gz` : name));
-      if (isCompressed) response.setHeader("content-encoding", "gzip");
+      if (name.startsWith("main.")) await scriptGate;
+      const body = await readFile(join(siteDirectory, `${name}.gz`));
+      response.setHeader("content-encoding", "gzip");
       response.setHeader("content-type", CONTENT_TYPES[extname(name)] ?? "");
       response.setHeader("cache-control", "no-cache").setHeader("content-security-policy", "frame-ancestors 'none'");
       response.end(body);

@@ -80,7 +80,7 @@ describe("links between guides", () => {
         await reader.waitForGuide(KIDNEY_GUIDE.key);
         const listResources = `performance.getEntriesByType("resource").map(({ name }) => name)`;
         const resources = (await reader.page.evaluate(listResources)) as string[];
-        assert.ok(resources.includes(`${page.url}renderer.js`));
+        assert.ok(resources.some((url) => url.startsWith(`${page.url}renderer.`)));
         await reader.waitForGuide("active");
         assert.deepEqual(await reader.page.evaluate(listResources), resources);
         assert.deepEqual([otherSite.countConnections(), await reader.page.evaluate("window.hasRun")], [0, undefined]);

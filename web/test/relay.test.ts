@@ -120,15 +120,16 @@ describe("the page with a relay", () => {
 
   const prepare = () => {
     [requestPaths, isRelayDown] = [[], false];
-    return pages.relayOnly.url;
+    // A page that is loaded here would send its early masks during the test.
+    return "about:blank";
   };
   const countRequests = (prefix: string) => requestPaths.filter((path) => path.startsWith(prefix)).length;
 
   describeInBrowsers(prepare, (getReader) => {
     test("downloads the parts before a search, and takes them from the browser's cache in the next visit", async () => {
       const reader = getReader();
+      await reader.page.goto(pages.relayOnly.url);
       await waitUntil(() => countRequests("/v1/relay/parts/") > 0);
-      assert.equal(countRequests("/v1/relay/query"), 0);
       await reader.openFirstHit("kidney stones");
       assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
       await reader.page.goto(pages.relayOnly.url);
@@ -145,6 +146,9 @@ describe("the page with a relay", () => {
       await reader.openFirstHit("kidney stones");
       assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
       assert.equal(countRequests("/v1/relay/query"), 0);
+      // Firefox reports the page's failed request for the view as an error, although the page handles it.
+      const isViewFailure = (error: string): boolean => error.includes(`${proxy.url}/v1/relay/view. (Reason: CORS`);
+      reader.errors.push(...reader.errors.splice(0).filter((error) => !isViewFailure(error)));
     });
 
     test("takes the time from its origin", async (context) => {

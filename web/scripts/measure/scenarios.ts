@@ -36,14 +36,12 @@ export const SCENARIOS: ((visit: Visit) => Promise<Sample>)[] = [
 async function openLink({ page, origin, link, key }: Visit, name: string): Promise<Sample> {
   await page.goto("about:blank");
   await link.disconnect();
-  const { identifier } = await page.evaluateOnNewDocument(`window.guideTime = ${createWaitExpression(GUIDE_SELECTOR)};
-    document.addEventListener("readystatechange", () => {
-      Object.assign(document.querySelector("#key"), { value: ${JSON.stringify(key)} }).form.requestSubmit();
-    }, { once: true })`);
-  await page.goto(`${origin.url}#link`);
+  const { identifier } = await page.evaluateOnNewDocument(`window.guideTime = ${createWaitExpression(GUIDE_SELECTOR)}`);
+  await page.goto(`${origin.url}#key=${encodeURIComponent(key)}`);
   const durationMs = Number(await page.evaluate("guideTime")) - (link.firstConnectionTime ?? NaN);
   await page.removeScriptToEvaluateOnNewDocument(identifier);
   await link.waitUntilIdle();
+  // These include the search code, which follows the guide.
   const { up, down } = link.countBytes();
   return {
     [`${name}_to_guide_ms`]: durationMs,

@@ -1,12 +1,14 @@
 // The decoder worker: all work whose duration depends on a key or a term. It makes no request.
 
-import { decodeRecord, prepareDecoder, TitleSearch } from "../../wasm/tpir_wasm.js";
+import { decodeRecord, prepareDecoder } from "../../wasm/tpir_wasm.js";
 import { type ResultId, sendResult } from "../result-channel.js";
 import { createRefusalError } from "../rpc.js";
 import type { LookupResult, SearchFilter, SearchResults } from "../types.js";
+import { initSearchModule, TitleSearch } from "./search-bindings.js";
 
 /** The methods that the network worker calls. */
 export interface DecoderHandlers extends Pick<DecoderService, "prepareDecoder" | "prepareSearch" | "chooseKeys"> {
+  loadSearchModule(module: WebAssembly.Module): void;
   sendRecord(id: ResultId, row: Uint8Array): Promise<void>;
   sendRanking(id: ResultId, term: string, rows: Uint8Array[], filter?: SearchFilter): Promise<void>;
 }
@@ -14,6 +16,7 @@ export interface DecoderHandlers extends Pick<DecoderService, "prepareDecoder" |
 /** The handlers send records and rankings to `resultPort`. */
 export function createDecoderHandlers(service: DecoderService, resultPort: MessagePort): DecoderHandlers {
   return {
+    loadSearchModule: (module) => void initSearchModule({ module }),
     prepareDecoder: (row) => service.prepareDecoder(row),
     prepareSearch: (searchId, publicPage) => service.prepareSearch(searchId, publicPage),
     chooseKeys: (searchId, term) => service.chooseKeys(searchId, term),

@@ -6,19 +6,25 @@ export class FetchTransport implements Transport {
   readonly usesBrowserUrls = true;
 
   postRequest({ endpoint, path, body }: OperatorRequest, signal: AbortSignal): Promise<Reply> {
-    return fetchReply(endpoint + path, body, signal);
+    return fetchReply(endpoint + path, body, "omit", signal);
   }
 
   fetchFromRelay({ relayUrl, path, body }: RelayRequest, signal: AbortSignal): Promise<Reply> {
-    return fetchReply(relayUrl + path, body, signal);
+    // With "omit", a browser opens a second connection to a relay that serves the page. Another relay gets no cookie.
+    return fetchReply(relayUrl + path, body, "same-origin", signal);
   }
 }
 
-async function fetchReply(url: string, body: RelayRequest["body"], signal: AbortSignal): Promise<Reply> {
+async function fetchReply(
+  url: string,
+  body: RelayRequest["body"],
+  credentials: RequestCredentials,
+  signal: AbortSignal,
+): Promise<Reply> {
   // A request without a Content-Type or any other custom header needs no CORS preflight.
   const response = await fetch(url, {
     ...(body && { method: "POST", body, cache: "no-store" }),
-    credentials: "omit",
+    credentials,
     referrerPolicy: "no-referrer",
     // A redirect could deliver a second share to another operator.
     redirect: "error",

@@ -2,7 +2,7 @@
 
 import { type Exchange, type ExchangeEvent, type Planner, type PlannerStep, Session } from "../../wasm/tpir_wasm.js";
 import { createRefusalError } from "../rpc.js";
-import type { ClientConfig, Operation } from "../types.js";
+import type { ClientConfig, Operation, PrefetchedView } from "../types.js";
 import { ActivityTracker } from "./activity-tracker.js";
 import type { JobOutcome } from "./decoder-queue.js";
 import { Semaphore } from "./semaphore.js";
@@ -42,6 +42,8 @@ export class LookupDriver {
   /** Absent in Node.js, where `#operationPermits` starts one operation in each turn of the event loop. */
   readonly #startLimiter = typeof setImmediate === "function" ? undefined : new StartLimiter();
   #isClosed = false;
+  /** A preparation sends no masks if the operation that it prepares has started in the meantime. */
+  readonly #startCounts: Record<Operation, number> = { search: 0, get: 0 };
 
   /** Calls `createStoredState` once `config` has been validated. */
   constructor(
@@ -68,8 +70,18 @@ export class LookupDriver {
     await limitStorageTime(this.#storedState.loadState(), 0).catch(() => {});
   }
 
-  async prepare(operation?: Operation): Promise<void> {
+  importView(view: PrefetchedView): void {
+    if ("body" in view) this.#session.importView(view.relayUrl, view.body, view.latencyMs, performance.now());
+    else this.#session.importRateLimit(view.relayUrl, view.retryAfter, performance.now());
+  }
+
+  recordStart(operation: Operation): void {
+    this.#startCounts[operation]++;
+  }
+
+  async prepare(operation?: Operation, sendsMasksEarly = false): Promise<void> {
     const preparation = this.#session.startPreparation(operation);
+    const startCounts = { ...this.#startCounts };
     const endTask = this.#activity.beginTask();
     try {
       // The next lookup reports an error.
@@ -90,6 +102,9 @@ export class LookupDriver {
       for (; events.length > 0; events = startRound()) {
         await Promise.all(events.map(async (event) => (await event).free()));
       }
+      if (!sendsMasksEarly || !isLoaded || this.#isClosed) return;
+      const operations: Operation[] = operation ? [operation] : ["search", "get"];
+      for (const kind of operations) if (startCounts[kind] === this.#startCounts[kind]) this.#prepareQuery(kind);
     } finally {
       preparation.free();
     }
@@ -134,6 +149,15 @@ export class LookupDriver {
     this.#isClosed = true;
     this.#transport.close?.();
     for (const controller of this.#abortControllers.values()) controller.abort();
+  }
+
+  #prepareQuery(operation: Operation): void {
+    const exchange = this.#session.prepareQuery(operation === "search", performance.now());
+    if (exchange)
+      this.#activity.trackRequest(this.#runExchange(exchange)).then(
+        (event) => event.free(),
+        () => {},
+      );
   }
 
   #loadState(): Promise<void> {

@@ -1,11 +1,22 @@
 // The network worker: runs each client's operations, and hands their key-dependent steps to the decoder worker.
 
-import { getDecodingTimeoutRefusal, measureRoundDelayMs } from "../../wasm/tpir_wasm.js";
+import { getDecodingTimeoutRefusal } from "../../wasm/tpir_wasm.js";
 import { createRefusalError, RpcChannel } from "../rpc.js";
-import type { ClientConfig, FloorStore, Operation, Progress, RootRecord, SearchFilter } from "../types.js";
+import type {
+  ClientConfig,
+  FloorStore,
+  Operation,
+  PrefetchedView,
+  Progress,
+  RootRecord,
+  SearchFilter,
+} from "../types.js";
 import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderHandlers } from "./decoder-service.js";
+import { measureAllowanceMs } from "./device-allowance.js";
 import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
+import { measureRoundDelayMs } from "./search-bindings.js";
+import { SearchModuleLoader } from "./search-module.js";
 import type { StallMonitor } from "./stall-monitor.js";
 import { type SessionState, StoredState } from "./stored-state.js";
 import type { Transport } from "./transport.js";
@@ -16,6 +27,8 @@ const RECORD_TIMEOUT_MS = 15;
 const RECORD_COST_MS = 0.5;
 /** The costliest term takes about a quarter of the round delay. */
 const SEARCH_COST_FRACTION = 1 / 3;
+/** A visit's first ranking runs code that the host has not yet optimised. */
+const RANKING_ALLOWANCE_FACTOR = 3;
 const PROGRESS_INTERVAL_MS = 100;
 
 /** The methods that the network worker calls on the application's thread. */
@@ -45,6 +58,11 @@ export interface ClientSettings {
   exchangesReservations?: boolean;
   /** What the client learned in a worker that has failed. */
   previousState?: SessionState;
+  /** These are as in `ClientOptions`. */
+  sendsMasksEarly?: boolean | undefined;
+  hasDeviceAllowance?: boolean | undefined;
+  searchModuleUrl?: string | undefined;
+  prefetchedView?: PrefetchedView | undefined;
 }
 
 export interface OperationSettings {
@@ -62,6 +80,8 @@ export class NetworkService {
   readonly #decoder: RpcChannel<DecoderHandlers>;
   readonly #drivers = new Map<number, LookupDriver>();
   readonly #decoderQueue = new DecoderQueue();
+  readonly #settings = new WeakMap<LookupDriver, ClientSettings>();
+  #searchModule: SearchModuleLoader | undefined;
   #lastJobId = 0;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
@@ -70,10 +90,8 @@ export class NetworkService {
     this.#decoder = new RpcChannel(decoderPort);
   }
 
-  async addClient(
-    clientId: number,
-    { config, timeoutMs, clockOffsetMs, floorLocation, exchangesReservations, previousState }: ClientSettings,
-  ): Promise<void> {
+  async addClient(clientId: number, settings: ClientSettings): Promise<void> {
+    const { config, timeoutMs, clockOffsetMs, floorLocation, exchangesReservations, previousState } = settings;
     const createFloorStore = (): FloorStore | null => {
       if (floorLocation === "memory") return null;
       if (floorLocation === "platform") return this.#platform.createFloorStore(config);
@@ -104,6 +122,14 @@ export class NetworkService {
       clockOffsetMs,
     );
     this.#drivers.set(clientId, driver);
+    this.#settings.set(driver, settings);
+    if (settings.prefetchedView) driver.importView(settings.prefetchedView);
+    if (settings.searchModuleUrl) {
+      // The decoder may be busy with a late job, so nothing waits for it. A search's job reports its failure.
+      this.#searchModule ??= new SearchModuleLoader(settings.searchModuleUrl, (module) => {
+        this.#decoder.callMethod("loadSearchModule", module).catch(() => {});
+      });
+    }
     await driver.waitForStoredState();
   }
 
@@ -121,17 +147,22 @@ export class NetworkService {
   }
 
   prepareClient(clientId: number, operation?: Operation): Promise<void> {
-    return this.#getDriver(clientId).prepare(operation);
+    const driver = this.#getDriver(clientId);
+    // The workload makes the host compile code that a search would otherwise wait for. The next search reports a failure.
+    if (operation !== "get") this.#searchModule?.loadModule().then(measureRoundDelayMs, () => {});
+    return driver.prepare(operation, this.#settings.get(driver)?.sendsMasksEarly);
   }
 
   /** Returns the id of the job whose result the application may see. */
   getRecord(clientId: number, key: string, minVersion: bigint, settings: OperationSettings): Promise<number> {
     // The encoder would replace a lone surrogate, and so name another record. The empty key is refused as invalid.
     const keyBytes = new TextEncoder().encode(/\p{Surrogate}/u.test(key) ? "" : key);
-    return this.#runOperation(clientId, settings, {
+    return this.#runOperation(clientId, "get", settings, {
       startPlanner: (session) => session.startLookup(keyBytes, minVersion, performance.now()),
       runDecoderStep: (step) => {
         if (step.kind !== "findRecord") throw new Error(`a lookup has no step ${step.kind}`);
+        // The link is free now, and nothing has depended on the key yet.
+        this.#searchModule?.loadModule().catch(() => {});
         const id = { operationId: settings.operationId, jobId: ++this.#lastJobId };
         return this.#runJob(clientId, settings, {
           delayMs: (settings.acceptsLateResult ? 0 : RECORD_TIMEOUT_MS) + step.decodingDelayMs,
@@ -144,32 +175,42 @@ export class NetworkService {
   }
 
   /** Returns the id of the job whose result the application may see. */
-  searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<number> {
+  async searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<number> {
+    if (this.#searchModule) await this.#searchModule.loadModule();
     let roundDelayMs: number | undefined;
-    const runJob = <T>(publicPage: Uint8Array, run: (jobId: number) => Promise<T>): Promise<JobOutcome<T>> => {
+    const runJob = <T>(
+      publicPage: Uint8Array,
+      allowanceFactor: number,
+      run: (jobId: number) => Promise<T>,
+    ): Promise<JobOutcome<T>> => {
       const jobId = ++this.#lastJobId;
       // On this thread, because the decoder may be busy with a late job. The workload is the same for every term.
       roundDelayMs ??= measureRoundDelayMs();
-      return this.#runJob(clientId, settings, {
-        delayMs: roundDelayMs,
-        costMs: roundDelayMs * SEARCH_COST_FRACTION,
-        prepare: () => this.#decoder.callMethod("prepareSearch", jobId, publicPage),
-        run: () => run(jobId),
-      });
+      return this.#runJob(
+        clientId,
+        settings,
+        {
+          delayMs: roundDelayMs,
+          costMs: roundDelayMs * SEARCH_COST_FRACTION,
+          prepare: () => this.#decoder.callMethod("prepareSearch", jobId, publicPage),
+          run: () => run(jobId),
+        },
+        allowanceFactor,
+      );
     };
-    return this.#runOperation(clientId, settings, {
+    return this.#runOperation(clientId, "search", settings, {
       startPlanner: (session) => session.startSearch(performance.now()),
       runDecoderStep: async (step, planner) => {
         if (step.kind === "findRecord") throw new Error(`a search has no step ${step.kind}`);
         if (step.kind === "rankTitles") {
           // The next call of `get` reports any error of its preparation.
           if (settings.preparesGet) this.prepareClient(clientId, "get").catch(() => {});
-          return runJob(step.publicPage, (jobId) => {
+          return runJob(step.publicPage, RANKING_ALLOWANCE_FACTOR, (jobId) => {
             const id = { operationId: settings.operationId, jobId };
             return this.#decoder.callMethod("sendRanking", id, term, step.rows, settings.filter).then(() => jobId);
           });
         }
-        const { isLate, output } = await runJob(step.publicPage, (id) =>
+        const { isLate, output } = await runJob(step.publicPage, 1, (id) =>
           this.#decoder.callMethod("chooseKeys", id, term),
         );
         // The ranking reports a malformed page.
@@ -181,21 +222,33 @@ export class NetworkService {
 
   async #runOperation(
     clientId: number,
+    kind: Operation,
     settings: OperationSettings,
     steps: Pick<OperationHandle<number>, "startPlanner" | "runDecoderStep">,
   ): Promise<number> {
     const acceptsLateResult = settings.acceptsLateResult ?? false;
     const reportBytes = this.#createProgressReporter(settings);
-    const operation = this.#getDriver(clientId).runOperation({ ...steps, acceptsLateResult, reportBytes });
+    const driver = this.#getDriver(clientId);
+    driver.recordStart(kind);
+    const operation = driver.runOperation({ ...steps, acceptsLateResult, reportBytes });
     const { isLate, output } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
     if (isLate && !acceptsLateResult) throw createRefusalError(getDecodingTimeoutRefusal());
     return output;
   }
 
-  #runJob<T>(clientId: number, settings: OperationSettings, job: Omit<Job<T>, "allowanceMs">): Promise<JobOutcome<T>> {
-    const stallMonitor = this.#drivers.get(clientId)?.isFloorContended() ? undefined : this.#platform.stallMonitor;
+  #runJob<T>(
+    clientId: number,
+    settings: OperationSettings,
+    job: Omit<Job<T>, "allowanceMs">,
+    allowanceFactor = 1,
+  ): Promise<JobOutcome<T>> {
+    const driver = this.#drivers.get(clientId);
+    const stallMonitor = driver?.isFloorContended() ? undefined : this.#platform.stallMonitor;
     const stallAllowanceMs = stallMonitor?.estimateAllowanceMs(job.delayMs) ?? 0;
-    return this.#decoderQueue.runJob({ ...job, allowanceMs: stallAllowanceMs + (settings.decodingAllowanceMs ?? 0) });
+    const deviceAllowanceMs =
+      driver && this.#settings.get(driver)?.hasDeviceAllowance ? measureAllowanceMs(allowanceFactor) : 0;
+    const allowanceMs = stallAllowanceMs + deviceAllowanceMs + (settings.decodingAllowanceMs ?? 0);
+    return this.#decoderQueue.runJob({ ...job, allowanceMs });
   }
 
   #createProgressReporter({ operationId, reportsProgress }: OperationSettings): (byteCount: number) => void {

@@ -64,7 +64,10 @@ export function describeRenderer(defineTests: (getTab: () => RendererTab) => voi
         "/renderer.js",
         ["text/javascript", await readFile(new URL(import.meta.resolve("tpir-client/renderer")), "utf8")],
       ],
-      ["/style.css", ["text/css", await readFile("dist/site/style.css", "utf8")]],
+      [
+        "/style.css",
+        ["text/css", /<style>(.*?)<\/style>/s.exec(await readFile("dist/site/index.html", "utf8"))?.[1] ?? ""],
+      ],
     ]);
     server = await startServer(async ({ url = "" }, response) => {
       const [contentType = "text/plain", body] = files.get(url) ?? [];

@@ -192,8 +192,9 @@ fn a_relay_serves_an_exported_page() {
     fs::create_dir(fixture.get_path("assets")).unwrap();
     for (name, content) in [
         ("index.html", "%OPERATOR_URLS% %TRANSLATIONS% %CONFIG% %TITLE% %SETTINGS% %NOTICE%"),
-        ("tpir_wasm_bg.wasm", "module"),
-        ("tpir_wasm_bg.wasm.gz", "compressed module"),
+        ("lookup.0123456789abcdef.wasm", "module"),
+        ("lookup.0123456789abcdef.wasm.br", "br"),
+        ("lookup.0123456789abcdef.wasm.gz", "gzip"),
     ] {
         fixture.write_file(&format!("assets/{name}"), content);
     }
@@ -203,7 +204,10 @@ fn a_relay_serves_an_exported_page() {
     fixture.assert_exit_code("get absent --config relayed.toml", 1);
 
     let client = RelayClient::new(&fixture.load_client_config());
-    let page = client.send_request("GET", "/", &[("accept-encoding", "gzip")]);
+    let compressed_page = client.send_request("GET", "/", &[("accept-encoding", "br, gzip")]);
+    let html = std::io::read_to_string(flate2::read::GzDecoder::new(&compressed_page.body()[..])).unwrap();
+    assert_eq!(html, fixture.read_file("site/index.html"));
+    let page = client.send_request("GET", "/", &[]);
     assert_eq!(page.body(), &fixture.read_file("site/index.html"));
     for (name, expected) in [
         ("content-type", "text/html"),
@@ -220,10 +224,14 @@ fn a_relay_serves_an_exported_page() {
         assert!(reply.status() == expected_status && reply.body().is_empty(), "{reply:?}");
         assert!((earliest..=SystemTime::now()).contains(&date));
     }
-    for (accept_encoding, is_compressed) in [("br, gzip;q=0.5", true), ("gzip;q=0", false), ("identity", false)] {
-        let reply = client.send_request("GET", "/tpir_wasm_bg.wasm", &[("accept-encoding", accept_encoding)]);
-        assert_eq!(reply.body(), if is_compressed { "compressed module" } else { "module" });
-        assert_eq!(reply.headers().contains_key("content-encoding"), is_compressed);
+    for (accept_encoding, coding) in
+        [("gzip, br", Some("br")), ("br;q=0, gzip;q=0.5", Some("gzip")), ("gzip;q=0", None), ("identity", None)]
+    {
+        let reply =
+            client.send_request("GET", "/lookup.0123456789abcdef.wasm", &[("accept-encoding", accept_encoding)]);
+        assert_eq!(reply.body(), coding.unwrap_or("module"));
+        assert_eq!(reply.headers().get("content-encoding").map(|value| value.to_str().unwrap()), coding);
+        assert_eq!(reply.headers()["cache-control"], "public, max-age=31536000, immutable");
         assert_eq!(reply.headers()["content-type"], "application/wasm");
         assert!(reply.headers().get_all("vary").iter().any(|name| name == "accept-encoding"));
     }

@@ -5,7 +5,7 @@ use serde_bytes::Bytes;
 use tpir_client::sans_io;
 use wasm_bindgen::prelude::*;
 
-use crate::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
+use crate::conversion::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
 
 #[wasm_bindgen(typescript_custom_section)]
 const OUTGOING_REQUEST_TYPE: &str = r#"

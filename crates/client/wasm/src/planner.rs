@@ -6,8 +6,8 @@ use tpir_client::FetchedRow;
 use tpir_client::sans_io::{self, SearchKeys};
 use wasm_bindgen::prelude::*;
 
+use crate::conversion::{Refusal, convert_to_js, convert_to_milliseconds, parse_milliseconds};
 use crate::exchange::{Exchange, ExchangeEvent};
-use crate::{Refusal, convert_to_js, convert_to_milliseconds, parse_milliseconds};
 
 #[wasm_bindgen(typescript_custom_section)]
 const PLANNER_STEP_TYPE: &str = r#"

@@ -3,8 +3,9 @@
 use tpir_client::{MatrixId, sans_io};
 use wasm_bindgen::prelude::*;
 
+use crate::conversion::parse_milliseconds;
 use crate::exchange::Exchange;
-use crate::{generate_seed, parse_milliseconds};
+use crate::seed::generate_seed;
 
 #[wasm_bindgen]
 pub struct Preparation {

@@ -1,12 +1,15 @@
 //! Finds the requested record in a row that the network worker fetched and verified.
 
+use std::hint::black_box;
+
 use serde::Serialize;
 use serde_bytes::Bytes;
-use tpir_client::sans_io::FetchedRow;
 use tpir_client::{LanguageTag, ValueFormat};
 use wasm_bindgen::prelude::*;
 
-use crate::{Refusal, convert_to_js};
+use crate::conversion::{Refusal, convert_to_js, parse_row};
+
+const REFERENCE_BLOCK_COUNT: usize = 256;
 
 #[wasm_bindgen(typescript_custom_section)]
 const DECODED_RECORD_TYPE: &str = r#"
@@ -68,6 +71,15 @@ pub fn decode_record(row: &[u8]) -> Result<JsValue, JsValue> {
     }
 }
 
-pub(crate) fn parse_row(row: &[u8]) -> Result<FetchedRow, JsError> {
-    FetchedRow::from_bytes(row).ok_or_else(|| JsError::new("row is not the result of a lookup"))
+/// Returns the refusal for work that has missed its deadline.
+#[wasm_bindgen(js_name = getDecodingTimeoutRefusal, unchecked_return_type = "Refusal")]
+pub fn get_decoding_timeout_refusal() -> Result<JsValue, JsValue> {
+    convert_to_js(&Refusal::from(tpir_client::Refusal::new(tpir_client::RefusalReason::DecodingTimedOut, 0)))
+}
+
+/// Does the same work in every call, so that its duration shows the speed of the device.
+#[wasm_bindgen(js_name = runReferenceWorkload)]
+pub fn run_reference_workload() {
+    let block = [0; 1024];
+    (0..REFERENCE_BLOCK_COUNT).for_each(|_| _ = black_box(blake3::hash(black_box(&block))));
 }

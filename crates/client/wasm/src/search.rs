@@ -9,8 +9,7 @@ use tpir_client::sans_io;
 use tpir_search::measure_round_delay;
 use wasm_bindgen::prelude::*;
 
-use crate::record::parse_row;
-use crate::{Refusal, convert_to_js};
+use crate::conversion::{Refusal, convert_to_js, parse_row};
 
 #[wasm_bindgen(typescript_custom_section)]
 const RANKING_TYPE: &str = r#"

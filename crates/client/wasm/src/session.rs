@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tpir_client::sans_io::{self, Floor, LookupOptions, Reader};
+use tpir_client::sans_io::{self, Floor, LookupOptions, PreparedQuery, Reader};
 use tpir_client::{ClientConfig, EndpointPolicy, MatrixId, OUTDATED_CONFIG_MESSAGE};
 use wasm_bindgen::prelude::*;
 
+use crate::conversion::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
+use crate::exchange::Exchange;
 use crate::planner::Planner;
 use crate::preparation::Preparation;
-use crate::{convert_to_js, convert_to_milliseconds, generate_seed, parse_milliseconds};
+use crate::seed::generate_seed;
 
 #[wasm_bindgen]
 extern "C" {
@@ -30,7 +32,12 @@ struct RootRecord {
 
 /// The state that one client's lookups share.
 #[wasm_bindgen]
-pub struct Session(Reader);
+pub struct Session {
+    reader: Reader,
+    /// JavaScript never has a handle of these. The next operation of the kind takes its own.
+    prepared_lookup: Option<PreparedQuery>,
+    prepared_search: Option<PreparedQuery>,
+}
 
 #[wasm_bindgen]
 impl Session {
@@ -56,17 +63,18 @@ impl Session {
         };
         let session = sans_io::Session::with_relays(&config, policy, Arc::new(read_clock)).map_err(JsError::from)?;
         let timeout = timeout_ms.map_or(Ok(LookupOptions::default().timeout), parse_milliseconds)?;
-        Ok(Self(Reader { session, floor: Floor::default(), timeout, generate_seed }))
+        let reader = Reader { session, floor: Floor::default(), timeout, generate_seed };
+        Ok(Self { reader, prepared_lookup: None, prepared_search: None })
     }
 
     #[wasm_bindgen(js_name = raiseFloor)]
     pub fn raise_floor(&self, version: u64) {
-        self.0.floor.raise(version);
+        self.reader.floor.raise(version);
     }
 
     #[wasm_bindgen(js_name = exportReservations)]
     pub fn export_reservations(&self, now_ms: f64) -> Result<Option<Vec<u8>>, JsError> {
-        Ok(self.0.floor.export_reservations(parse_milliseconds(now_ms)?))
+        Ok(self.reader.floor.export_reservations(parse_milliseconds(now_ms)?))
     }
 
     #[wasm_bindgen(js_name = importReservations)]
@@ -76,28 +84,28 @@ impl Session {
         now_ms: f64,
     ) -> Result<(), JsValue> {
         let exports: Vec<ByteBuf> = serde_wasm_bindgen::from_value(exports)?;
-        self.0.floor.import_reservations(&exports, parse_milliseconds(now_ms)?);
+        self.reader.floor.import_reservations(&exports, parse_milliseconds(now_ms)?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = isFloorContended)]
     pub fn is_floor_contended(&self, now_ms: f64) -> Result<bool, JsError> {
-        Ok(self.0.floor.is_contended(parse_milliseconds(now_ms)?))
+        Ok(self.reader.floor.is_contended(parse_milliseconds(now_ms)?))
     }
 
     #[wasm_bindgen(js_name = getTimeoutMs)]
     pub fn get_timeout_ms(&self) -> f64 {
-        convert_to_milliseconds(self.0.timeout)
+        convert_to_milliseconds(self.reader.timeout)
     }
 
     #[wasm_bindgen(js_name = getTrustRevision)]
     pub fn get_trust_revision(&self) -> u32 {
-        self.0.session.get_trust_revision()
+        self.reader.session.get_trust_revision()
     }
 
     #[wasm_bindgen(js_name = exportRootRecord, unchecked_return_type = "{ name: string; bytes: Uint8Array }")]
     pub fn export_root_record(&self) -> Result<JsValue, JsValue> {
-        let sans_io::RootRecord { name, bytes } = self.0.session.export_root_record();
+        let sans_io::RootRecord { name, bytes } = self.reader.session.export_root_record();
         convert_to_js(&RootRecord { name, bytes: bytes.into() })
     }
 
@@ -109,25 +117,25 @@ impl Session {
         let records: Vec<RootRecord> = serde_wasm_bindgen::from_value(records)?;
         let convert_record = |RootRecord { name, bytes }| sans_io::RootRecord { name, bytes: bytes.into_vec() };
         let records = Vec::from_iter(records.into_iter().map(convert_record));
-        Ok(self.0.session.import_root_records(&records).map_err(JsError::from)?)
+        Ok(self.reader.session.import_root_records(&records).map_err(JsError::from)?)
     }
 
     /// Returns the CA that now authenticates the operator with id `operator`.
     #[wasm_bindgen(js_name = getCaCertificatePem)]
     pub fn get_ca_certificate_pem(&self, operator: u8) -> Option<String> {
-        let trust = self.0.session.get_trust();
+        let trust = self.reader.session.get_trust();
         Some(trust.operators.iter().find(|descriptor| descriptor.id.get() == operator)?.ca_certificate_pem.clone())
     }
 
     #[wasm_bindgen(js_name = isKeyRevoked)]
     pub fn is_key_revoked(&self, public_key: &[u8]) -> bool {
-        self.0.session.get_trust().is_key_revoked(public_key)
+        self.reader.session.get_trust().is_key_revoked(public_key)
     }
 
     /// Returns what to tell the user if the operators have changed in a way that this session does not follow.
     #[wasm_bindgen(js_name = getOutdatedConfigMessage)]
     pub fn get_outdated_config_message(&self) -> Option<String> {
-        self.0.session.is_config_outdated().then(|| OUTDATED_CONFIG_MESSAGE.into())
+        self.reader.session.is_config_outdated().then(|| OUTDATED_CONFIG_MESSAGE.into())
     }
 
     /// `operation` is `"search"`, `"get"`, or absent for both.
@@ -139,16 +147,40 @@ impl Session {
             Some("get") => &[MatrixId::Records],
             Some(_) => return Err(JsError::new(r#"operation must be "search", "get" or absent"#)),
         };
-        Ok(Preparation::new(self.0.session.clone(), matrices))
+        Ok(Preparation::new(self.reader.session.clone(), matrices))
+    }
+
+    /// See [`sans_io::Session::prepare_query`]. It discards an earlier query of the same kind.
+    #[wasm_bindgen(js_name = prepareQuery)]
+    pub fn prepare_query(&mut self, is_search: bool, now_ms: f64) -> Result<Option<Exchange>, JsError> {
+        let matrix = if is_search { MatrixId::Index } else { MatrixId::Records };
+        let (query, exchange) =
+            self.reader.session.prepare_query(matrix, generate_seed(), parse_milliseconds(now_ms)?).unzip();
+        *if is_search { &mut self.prepared_search } else { &mut self.prepared_lookup } = query;
+        Ok(exchange.flatten().map(Exchange::from))
+    }
+
+    #[wasm_bindgen(js_name = importView)]
+    pub fn import_view(&self, relay_url: &str, body: &[u8], latency_ms: f64, now_ms: f64) -> Result<(), JsError> {
+        self.reader.session.import_view(relay_url, body, parse_milliseconds(latency_ms)?, parse_milliseconds(now_ms)?);
+        Ok(())
+    }
+
+    #[wasm_bindgen(js_name = importRateLimit)]
+    pub fn import_rate_limit(&self, relay_url: &str, retry_after: Option<String>, now_ms: f64) -> Result<(), JsError> {
+        self.reader.session.import_rate_limit(relay_url, retry_after.as_deref(), parse_milliseconds(now_ms)?);
+        Ok(())
     }
 
     #[wasm_bindgen(js_name = startLookup)]
-    pub fn start_lookup(&self, key: &[u8], min_version: u64, now_ms: f64) -> Result<Planner, JsError> {
-        Ok(self.0.start_lookup(key, min_version, None, parse_milliseconds(now_ms)?).into())
+    pub fn start_lookup(&mut self, key: &[u8], min_version: u64, now_ms: f64) -> Result<Planner, JsError> {
+        let planner = self.reader.start_lookup(key, min_version, None, parse_milliseconds(now_ms)?);
+        Ok(self.prepared_lookup.take().into_iter().fold(planner, sans_io::Planner::with_prepared_query).into())
     }
 
     #[wasm_bindgen(js_name = startSearch)]
-    pub fn start_search(&self, now_ms: f64) -> Result<Planner, JsError> {
-        Ok(self.0.start_search(parse_milliseconds(now_ms)?).into())
+    pub fn start_search(&mut self, now_ms: f64) -> Result<Planner, JsError> {
+        let planner = self.reader.start_search(parse_milliseconds(now_ms)?);
+        Ok(self.prepared_search.take().into_iter().fold(planner, sans_io::Planner::with_prepared_query).into())
     }
 }

@@ -18,7 +18,11 @@ use tpir_protocol::relay::hash_part;
 const INDEX_FILE: &str = "index.html";
 /// `tpir web export` replaces this placeholder.
 const CONFIG_PLACEHOLDER: &str = "%CONFIG%";
-const GZIP_EXTENSION: &str = "gz";
+/// The content codings with the extensions of their files, the smallest first.
+const CODINGS: [(&str, &str); 2] = [("br", "br"), ("gzip", "gz")];
+/// A file named `STEM.HASH.EXTENSION` never changes, where the hash has this many hexadecimal digits.
+const NAME_HASH_LENGTH: usize = 16;
+const HASHED_FILE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 
 /// The headers of every file of the page. The rest of the policy is in the page's `meta` element, where browsers ignore
 /// `frame-ancestors`.
@@ -30,7 +34,8 @@ pub const PAGE_HEADERS: [(HeaderName, &str); 3] = [
 
 struct PageFile {
     plain: Representation,
-    gzip: Option<Representation>,
+    /// In the order of [`CODINGS`].
+    compressed: Vec<(&'static str, Representation)>,
 }
 
 struct Representation {
@@ -50,7 +55,7 @@ pub(crate) fn load_page(directory: &Path) -> Result<Router> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name.starts_with('.') || path.extension().is_some_and(|extension| extension == GZIP_EXTENSION) {
+        if name.starts_with('.') || CODINGS.iter().any(|(_, extension)| path.extension() == Some(extension.as_ref())) {
             continue;
         }
         ensure!(
@@ -73,18 +78,23 @@ impl PageFile {
             HeaderMap::from_iter(PAGE_HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
         headers.insert(header::CONTENT_TYPE, mime_guess::from_path(path).first_or_octet_stream().as_ref().parse()?);
         headers.insert(header::VARY, header::ACCEPT_ENCODING.into());
-        let plain = Representation::load_file(path, headers.clone())?;
-        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
-        let gzip_path = path.with_added_extension(GZIP_EXTENSION);
-        Ok(Self {
-            plain,
-            gzip: gzip_path.exists().then(|| Representation::load_file(&gzip_path, headers)).transpose()?,
-        })
+        if has_hashed_name(path) {
+            headers.insert(header::CACHE_CONTROL, HeaderValue::from_static(HASHED_FILE_CACHE_CONTROL));
+        }
+        let (plain, mut compressed) = (Representation::load_file(path, headers.clone())?, Vec::new());
+        for (coding, extension) in CODINGS {
+            let compressed_path = path.with_added_extension(extension);
+            if compressed_path.exists() {
+                headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(coding));
+                compressed.push((coding, Representation::load_file(&compressed_path, headers.clone())?));
+            }
+        }
+        Ok(Self { plain, compressed })
     }
 
     fn create_response(&self, request_headers: &HeaderMap) -> Response {
-        let gzip = self.gzip.as_ref().filter(|_| accepts_gzip(request_headers));
-        let Representation { headers, content } = gzip.unwrap_or(&self.plain);
+        let accepted = self.compressed.iter().find(|(coding, _)| accepts_coding(request_headers, coding));
+        let Representation { headers, content } = accepted.map_or(&self.plain, |(_, representation)| representation);
         let is_unchanged = iterate_list_items(request_headers, header::IF_NONE_MATCH)
             .any(|tag| tag.trim_start_matches("W/") == headers[header::ETAG]);
         let mut response = Response::new(if is_unchanged { Body::empty() } else { content.clone().into() });
@@ -107,11 +117,16 @@ impl Representation {
     }
 }
 
-fn accepts_gzip(headers: &HeaderMap) -> bool {
+fn has_hashed_name(path: &Path) -> bool {
+    let hash = path.file_stem().and_then(|stem| Path::new(stem).extension()).unwrap_or_default().as_encoded_bytes();
+    hash.len() == NAME_HASH_LENGTH && hash.iter().all(u8::is_ascii_hexdigit)
+}
+
+fn accepts_coding(headers: &HeaderMap, expected_coding: &str) -> bool {
     iterate_list_items(headers, header::ACCEPT_ENCODING).any(|item| {
         let (coding, weight) = item.split_once(';').unwrap_or((item, ""));
         let is_refused = weight.split_once('=').is_some_and(|(_, weight)| weight.parse() == Ok(0.0));
-        coding.trim_end().eq_ignore_ascii_case("gzip") && !is_refused
+        coding.trim_end().eq_ignore_ascii_case(expected_coding) && !is_refused
     })
 }
 

@@ -30,7 +30,7 @@ pub async fn serve_page(
     let router = Router::new()
         .route("/", index_route.clone())
         .route("/index.html", index_route)
-        .fallback_service(ServeDir::new(asset_directory).precompressed_gzip())
+        .fallback_service(ServeDir::new(asset_directory).precompressed_br().precompressed_gzip())
         .layer(middleware::map_response(async |response: Response| (PAGE_HEADERS, response)));
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     println!("Serving the page at http://{}/", listener.local_addr()?);

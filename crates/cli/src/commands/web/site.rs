@@ -1,12 +1,15 @@
 //! The page for one deployment: the assets that `web/build.sh` produces, with `index.html` filled in.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use tpir_client::sans_io::Session;
 use tpir_client::{ClientConfig, EndpointPolicy};
 
@@ -15,8 +18,6 @@ use crate::commands::generate::{DEFAULT_NEARBY_PREFIX, parse_prefix};
 
 const INDEX_FILE: &str = "index.html";
 const MESSAGES_FILE: &str = "messages.json";
-const MODULE_FILE: &str = "tpir_wasm_bg.wasm";
-const PREVIEW_SCRIPT: &str = "preview.js";
 const PLACEHOLDERS: [&str; 6] = ["%OPERATOR_URLS%", "%TRANSLATIONS%", "%CONFIG%", "%TITLE%", "%SETTINGS%", "%NOTICE%"];
 
 #[derive(clap::Args)]
@@ -98,13 +99,14 @@ impl Site {
 
     /// Returns the page that shows `record_json`, which web/page/preview.ts reads, and that contacts no operator.
     pub fn create_preview_html(asset_directory: &Path, record_json: String) -> Result<String> {
-        ensure!(
-            asset_directory.join(PREVIEW_SCRIPT).is_file(),
-            "{} has no {PREVIEW_SCRIPT}; run web/build.sh of this version of tpir",
-            asset_directory.display()
-        );
+        let find_script = |stem| {
+            find_asset(asset_directory, stem, ".js").with_context(|| {
+                format!("{} has no {stem} script; run web/build.sh of this version of tpir", asset_directory.display())
+            })
+        };
+        let (main_script, preview_script) = (find_script("main")?, find_script("preview")?);
         let html = fill_template(asset_directory, ["", "{}", &record_json, "Preview", "{}", ""].map(String::from))?;
-        Ok(html.replacen("src=\"main.js\"", &format!("src=\"{PREVIEW_SCRIPT}\""), 1))
+        Ok(html.replacen(&main_script, &preview_script, 1))
     }
 
     pub fn export_files(&self, output_directory: &Path) -> Result<()> {
@@ -119,7 +121,12 @@ impl Site {
             let entry = entry?;
             fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
         }
-        fs::write(output_directory.join(INDEX_FILE), &self.index_html)
+        let index_path = output_directory.join(INDEX_FILE);
+        // Compressed, the page fits in a new connection's first congestion window.
+        let mut encoder = GzEncoder::new(fs::File::create(index_path.with_added_extension("gz"))?, Compression::best());
+        encoder.write_all(self.index_html.as_bytes())?;
+        encoder.finish()?;
+        fs::write(index_path, &self.index_html)
     }
 }
 
@@ -130,6 +137,12 @@ fn parse_key(text: &str) -> Result<String, tpir_table::TableError> {
 fn parse_language_prefix(text: &str) -> Result<(String, String), &'static str> {
     let pair = text.split_once('=').filter(|(tag, prefix)| is_language_tag(tag) && !prefix.is_empty());
     pair.map(|(tag, prefix)| (tag.into(), prefix.into())).ok_or("expected a language and a key prefix, such as es=es/")
+}
+
+/// Returns the name of a file with `prefix` and `suffix`, between which the build puts a hash.
+fn find_asset(directory: &Path, prefix: &str, suffix: &str) -> Option<String> {
+    let mut names = fs::read_dir(directory).ok()?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+    names.find(|name| name.starts_with(prefix) && name.ends_with(suffix))
 }
 
 /// `texts` replace [`PLACEHOLDERS`].
@@ -164,9 +177,9 @@ fn format_server_urls(config: &ClientConfig) -> Result<String> {
 }
 
 fn find_asset_directory(explicit_directory: Option<PathBuf>) -> Result<PathBuf> {
-    let has_module = |directory: &PathBuf| directory.join(MODULE_FILE).is_file();
+    let has_module = |directory: &PathBuf| find_asset(directory, "", ".wasm").is_some();
     if let Some(directory) = explicit_directory {
-        ensure!(has_module(&directory), "--assets {} has no {MODULE_FILE}", directory.display());
+        ensure!(has_module(&directory), "--assets {} has no .wasm file", directory.display());
         return Ok(directory);
     }
     let executable = env::current_exe().context("cannot locate the tpir executable")?;

@@ -1,0 +1,43 @@
+//! Conversions between the values of Rust and JavaScript.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tpir_client::FetchedRow;
+use wasm_bindgen::prelude::*;
+
+#[wasm_bindgen(typescript_custom_section)]
+const REFUSAL_TYPE: &str =
+    "export interface Refusal { code: string; message: string; retryAfterMs: number | undefined }";
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Refusal {
+    code: &'static str,
+    message: String,
+    retry_after_ms: Option<f64>,
+}
+
+impl From<tpir_client::Refusal> for Refusal {
+    fn from(refusal: tpir_client::Refusal) -> Self {
+        let retry_after_ms = refusal.retry_after.map(convert_to_milliseconds);
+        Self { code: refusal.reason.get_code(), message: refusal.to_string(), retry_after_ms }
+    }
+}
+
+pub(crate) fn convert_to_js(value: &impl Serialize) -> Result<JsValue, JsValue> {
+    let serializer = serde_wasm_bindgen::Serializer::new().serialize_large_number_types_as_bigints(true);
+    Ok(value.serialize(&serializer)?)
+}
+
+pub(crate) fn parse_milliseconds(milliseconds: f64) -> Result<Duration, JsError> {
+    Ok(Duration::try_from_secs_f64(milliseconds / 1000.0)?)
+}
+
+pub(crate) fn convert_to_milliseconds(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1000.0
+}
+
+pub(crate) fn parse_row(row: &[u8]) -> Result<FetchedRow, JsError> {
+    FetchedRow::from_bytes(row).ok_or_else(|| JsError::new("row is not the result of a lookup"))
+}

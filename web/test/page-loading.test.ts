@@ -1,0 +1,224 @@
+// The order of a visit's requests at a relay that also serves the page, and that none depends on a key or a term.
+
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, type TestContext, test } from "node:test";
+import { stringify } from "smol-toml";
+import { loadConfig } from "tpir-client/node";
+import { servePage, TestCluster } from "./support/cluster.js";
+import { describeInBrowsers } from "./support/deployment.js";
+import { Reader } from "./support/reader.js";
+import { KIDNEY_GUIDE, RECORDS } from "./support/records.js";
+import { startServer, type TestServer, waitUntil } from "./support/server.js";
+
+const VIEW_PATH = "/v1/relay/view";
+const QUERY_PATH = "/v1/relay/query";
+const PART_PATH_PREFIX = "/v1/relay/parts/";
+const ENCODED_SIGNATURE_BYTES = 65;
+/** Their common text gives the table a dictionary. */
+const SIMILAR_RECORDS = Array.from({ length: 2000 }, (_, index) => ({
+  key: `similar/${index}`,
+  value: `${KIDNEY_GUIDE.value} ${RECORDS.slice(0, 12).map(({ key }) => key)} ${index}`,
+}));
+
+interface SeenRequest {
+  method: string;
+  path: string;
+  body: Buffer;
+}
+
+let cluster: TestCluster;
+let origin: TestServer;
+let pageServer: Awaited<ReturnType<typeof servePage>>;
+let relayUrl: string;
+let requests: SeenRequest[] = [];
+/** The origin awaits it before it forwards a request. If it returns a status, that is the reply. */
+let interceptRequest: (request: SeenRequest) => Promise<number | undefined> | number | undefined;
+
+let acceptsEarlyMasks = true;
+const keysHashes = new Set<string>();
+
+function skipVarint(body: Buffer, offset: number): number {
+  return body.findIndex((byte, index) => index >= offset && byte < 0x80) + 1;
+}
+
+/** The relay's own advice depends on the load of the host. In a view, it follows the announcements and one further byte. */
+function replaceAdvice(body: Buffer): void {
+  const keysOffset = Math.max(...[...keysHashes].map((hash) => body.indexOf(hash, 0, "hex")));
+  if (keysOffset < 0) return;
+  let offset = keysOffset + 32;
+  for (let operator = 0; operator < 7; operator++) {
+    if (body[offset++]) offset = skipVarint(body, offset + 32) + ENCODED_SIGNATURE_BYTES;
+  }
+  body[offset + 1] = Number(acceptsEarlyMasks);
+}
+
+/** Returns the matrix and the number of operators of each `RelayedQuery`. */
+function listQueries(): string[] {
+  return requests
+    .filter(({ path }) => path === QUERY_PATH)
+    .map(({ body }) => {
+      const matrixOffset = skipVarint(body, 1) + 32;
+      return `${body[matrixOffset] ? "index" : "records"} ${body[skipVarint(body, matrixOffset + 3) + 1]}`;
+    });
+}
+
+/**
+ * Concurrent requests have no order, and a browser asks for the icon as it likes. A slow host needs further views, and
+ * the keys' part changes every ten minutes.
+ */
+function describeTraffic(): string[] {
+  const relevant = requests.filter(({ path }) => path !== "/icon.svg" && path !== VIEW_PATH);
+  const lines = relevant.map(
+    ({ method, path, body }) => `${method} ${path.replace(/[0-9a-f]{64}/, "")} ${body.length}`,
+  );
+  return [...new Set(lines)].sort();
+}
+
+function countRequests(prefix: string): number {
+  return requests.filter(({ path }) => path.startsWith(prefix)).length;
+}
+
+async function fetchView(): Promise<{ recordsParts: string[] }> {
+  const header = (await fetch(relayUrl + VIEW_PATH)).headers.get("tpir-parts") ?? "";
+  return { recordsParts: (header.split(",")[0] ?? "").split(" ").map((hash) => PART_PATH_PREFIX + hash) };
+}
+
+describe("the page's loading", () => {
+  before(async () => {
+    cluster = await TestCluster.create([...RECORDS, ...SIMILAR_RECORDS], ["--relays", "1"]);
+    const config = await loadConfig(cluster.configFile);
+    relayUrl = config.relay_urls?.[0] ?? "";
+    origin = await startServer(async (incoming, response) => {
+      const { method = "", url: path = "" } = incoming;
+      const request = { method, path, body: Buffer.concat(await incoming.toArray()) };
+      requests.push(request);
+      const status = await interceptRequest(request);
+      if (status) return void response.writeHead(status, { "retry-after": "10" }).end();
+      const url = new URL(path, path.startsWith("/v1/") ? relayUrl : pageServer.url);
+      const headers = { "accept-encoding": "identity" };
+      const reply = await fetch(url, { method, headers, body: method === "POST" ? request.body : null });
+      const body = Buffer.from(await reply.arrayBuffer());
+      const keysHash = reply.headers.get("tpir-parts")?.slice(0, 64);
+      if (keysHash) keysHashes.add(keysHash);
+      if (path === VIEW_PATH || path === QUERY_PATH) replaceAdvice(body);
+      response.writeHead(reply.status, Object.fromEntries(reply.headers)).end(body);
+    });
+    const configFile = join(cluster.temporaryDirectory, "page.toml");
+    await writeFile(configFile, stringify({ ...config, relay_urls: [origin.url], direct_fallback: false }));
+    pageServer = await servePage(configFile);
+    await waitUntil(async () => (await fetchView()).recordsParts.length > 1);
+  });
+
+  after(async () => {
+    for (const server of [origin, pageServer]) server?.stop();
+    await cluster?.destroy();
+  });
+
+  const prepare = () => {
+    [interceptRequest, acceptsEarlyMasks] = [() => undefined, true];
+    return "about:blank";
+  };
+
+  describeInBrowsers(prepare, (getReader) => {
+    /** Starts a visit with an empty cache. */
+    const startVisit = async (context: TestContext, fragment = ""): Promise<Reader> => {
+      const reader = await Reader.openTab(await getReader().page.browser().createBrowserContext());
+      context.after(async () => {
+        await reader.page.browserContext().close();
+        assert.deepEqual(reader.errors, []);
+      });
+      requests = [];
+      await reader.page.goto(`${origin.url}/${fragment}`, { waitUntil: "domcontentloaded" });
+      return reader;
+    };
+
+    test("makes the same requests for a link to any key, and loads the search code only after its query", async (context) => {
+      const traces: string[][] = [];
+      for (const key of [KIDNEY_GUIDE.key, "guide/paracetamol", "binary", "absent"]) {
+        const reader = await startVisit(context, `#key=${key}`);
+        await reader.waitForOutcome();
+        assert.equal(await reader.isVisible("#guide-text"), key !== "absent");
+        await waitUntil(() => countRequests("/search.") > 0 && countRequests("/renderer.") > 0);
+        const findIndex = (prefix: string): number => requests.findIndex(({ path }) => path.startsWith(prefix));
+        assert.ok(findIndex(QUERY_PATH) < findIndex("/search."));
+        assert.deepEqual(listQueries(), ["records 5"]);
+        assert.ok(requests.every(({ path, body }) => !path.includes(key) && !body.includes(key)));
+        traces.push(describeTraffic());
+      }
+      for (const trace of traces) assert.deepEqual(trace, traces[0]);
+    });
+
+    test("sends three masks after the load and after any search, and two for each submission and tap", async (context) => {
+      const traces: string[][] = [];
+      for (const term of ["kidney", "xylophone"]) {
+        const reader = await startVisit(context);
+        await waitUntil(() => listQueries().length === 1);
+        await reader.searchTitles(term);
+        await waitUntil(() => listQueries().length === 3);
+        traces.push(describeTraffic());
+        for (const key of [KIDNEY_GUIDE.key, "guide/paracetamol"]) {
+          await reader.openKey(key);
+          assert.equal(await reader.getText("#guide-key"), key);
+        }
+        assert.deepEqual(listQueries(), ["index 3", "index 2", "records 3", "records 2", "records 5"]);
+      }
+      assert.deepEqual(traces[1], traces[0]);
+    });
+
+    test("sends no mask early if the relay advises against it", async (context) => {
+      acceptsEarlyMasks = false;
+      const reader = await startVisit(context);
+      await waitUntil(() => countRequests("/search.") > 0);
+      await reader.openFirstHit("kidney");
+      assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+      assert.deepEqual(listQueries(), ["index 5", "records 5"]);
+    });
+
+    test("requests the parts before its module has arrived, and its query before the dictionary has", async (context) => {
+      const [, directoryPath, dictionaryPath] = (await fetchView()).recordsParts;
+      assert.ok(directoryPath && dictionaryPath);
+      interceptRequest = async ({ path }) => {
+        if (path.startsWith("/lookup.")) await waitUntil(() => countRequests(directoryPath) > 0);
+        if (path === dictionaryPath) await waitUntil(() => countRequests(QUERY_PATH) > 0);
+        return undefined;
+      };
+      const reader = await startVisit(context, "#key=similar/7");
+      await reader.waitForOutcome();
+      assert.equal(await reader.getText("#guide-text"), SIMILAR_RECORDS[7]?.value);
+      assert.deepEqual([countRequests(directoryPath), countRequests(dictionaryPath)], [1, 1]);
+    });
+
+    test("decodes no row without the dictionary, if that download fails", async (context) => {
+      const dictionaryPath = (await fetchView()).recordsParts[2];
+      interceptRequest = async ({ path }) => {
+        if (path !== dictionaryPath) return undefined;
+        await waitUntil(() => countRequests(QUERY_PATH) > 0);
+        return 410;
+      };
+      const reader = await startVisit(context, "#key=similar/7");
+      await reader.waitForOutcome();
+      assert.equal(await reader.getText("#guide-text"), SIMILAR_RECORDS[7]?.value);
+      assert.equal(countRequests(`${VIEW_PATH}/records`), 1);
+    });
+
+    test("does not repeat a request for the view that the relay has refused", async (context) => {
+      interceptRequest = ({ path }) => (path === VIEW_PATH ? 429 : undefined);
+      const reader = await startVisit(context, `#key=${KIDNEY_GUIDE.key}`);
+      await reader.waitForOutcome();
+      assert.match(await reader.getText("#alert"), /busy/);
+      assert.equal(countRequests("/v1/"), 1);
+    });
+
+    test("searches after the search code has failed to load", async (context) => {
+      interceptRequest = ({ path }) => (path.startsWith("/search.") ? 503 : undefined);
+      const reader = await startVisit(context);
+      await reader.searchTitles("kidney");
+      assert.notEqual(await reader.getText("#alert"), "");
+      interceptRequest = () => undefined;
+      await reader.openFirstHit("kidney");
+      assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+    });
+  });
+});
