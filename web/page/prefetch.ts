@@ -5,7 +5,7 @@
 
 import type { ClientConfig, PrefetchedView } from "../src/types.js";
 import { getElement, readMetaJson } from "./dom.js";
-import { measureClockOffsetMs } from "./origin-clock.js";
+import { trackClockOffset } from "./origin-clock.js";
 
 /** `VIEW_PATH`, `PART_PATH_PREFIX` and `PARTS_HEADER` in the `tpir-protocol` crate. */
 const VIEW_PATH = "/v1/relay/view";
@@ -22,7 +22,7 @@ const RELAY_OPTIONS: RequestInit = { credentials: "same-origin", referrerPolicy:
 
 export interface Prefetch {
   module: Promise<WebAssembly.Module>;
-  clockOffsetMs: Promise<number> | number;
+  clockOffsetMs: (() => Promise<number>) | number;
   /** It resolves after the parts have been requested, and never rejects. */
   view: Promise<PrefetchedView | undefined>;
 }
@@ -40,7 +40,7 @@ export function startPrefetch(): void {
   const relayUrl =
     relayUrls.find((url) => url === location.origin) ?? relayUrls[Math.floor(Math.random() * relayUrls.length)];
   const view = relayUrl ? fetchView(relayUrl, isLinkVisit).catch(() => undefined) : undefined;
-  const clockOffsetMs = relayUrl ? measureClockOffsetMs() : 0;
+  const clockOffsetMs = relayUrl ? trackClockOffset() : 0;
   const module = compileModule(getElement<HTMLMetaElement>("module").content);
   const timeout = Promise.allSettled([module]).then(
     () => new Promise<undefined>((resolve) => setTimeout(resolve, VIEW_TIMEOUT_MS)),

@@ -17,6 +17,8 @@ import type { OperationSettings } from "./workers/network-service.js";
 interface Registration {
   workers: WorkerPair;
   clientId: number;
+  /** Present if the offset of the clock can change. */
+  updateClockOffset: (() => Promise<void>) | undefined;
 }
 
 /** Frees the state of a client that was dropped without `close`. Its connections end at their idle timeout. */
@@ -48,12 +50,7 @@ export class Client {
     configuration: ClientConfig,
     options: ClientOptions,
   ): Promise<Client> {
-    const {
-      timeoutMs,
-      floorStore,
-      clockOffsetMs: pendingClockOffsetMs,
-      onOutdatedConfig = warnOfOutdatedConfig,
-    } = options;
+    const { timeoutMs, floorStore, clockOffsetMs: clockSource, onOutdatedConfig = warnOfOutdatedConfig } = options;
     if (timeoutMs !== undefined && !(Number.isFinite(timeoutMs) && timeoutMs > 0)) {
       throw new RangeError(`timeoutMs must be a positive number, got ${timeoutMs}`);
     }
@@ -63,7 +60,7 @@ export class Client {
     let [config, pendingView] = [configuration, options.prefetchedView];
     const register = async (): Promise<Registration> => {
       const workers = await getWorkers();
-      const clockOffsetMs = await pendingClockOffsetMs;
+      let clockOffsetMs = await (typeof clockSource === "function" ? clockSource() : clockSource);
       // It is outdated when workers are replaced.
       const prefetchedView = await pendingView;
       pendingView = undefined;
@@ -87,7 +84,14 @@ export class Client {
           prefetchedView,
         } as const;
         await workers.retainProcess(workers.network.callMethod("addClient", clientId, settings));
-        return { workers, clientId };
+        if (typeof clockSource !== "function") return { workers, clientId, updateClockOffset: undefined };
+        const updateClockOffset = async (): Promise<void> => {
+          const offsetMs = await clockSource();
+          if (offsetMs === clockOffsetMs) return;
+          clockOffsetMs = offsetMs;
+          await workers.network.callMethod("setClockOffset", clientId, offsetMs);
+        };
+        return { workers, clientId, updateClockOffset };
       } catch (cause) {
         workers.clients.delete(clientId);
         if (cause instanceof WorkerError) throw cause;
@@ -169,6 +173,7 @@ export class Client {
   async #runOperation<T>(start: (registration: Registration) => Promise<T>): Promise<T> {
     if (this.#closing) throw new Error("the client is closed");
     if (this.#registration.workers.hasFailed) await this.#replaceWorkers();
+    if (this.#registration.updateClockOffset) await this.#registration.updateClockOffset();
     this.#operationCount++;
     try {
       return await this.#registration.workers.retainProcess(start(this.#registration));

@@ -54,9 +54,10 @@ export interface ClientOptions {
   timeoutMs?: number;
   /**
    * Added to the device's clock, by which the operators' announcements at a relay expire. Pass the difference to a
-   * trusted clock, such as the `Date` header of the page's origin. The default is 0.
+   * trusted clock, such as the `Date` header of the page's origin. The default is 0. A function is called again before
+   * each operation, since the device's clock may have been set.
    */
-  clockOffsetMs?: number | Promise<number>;
+  clockOffsetMs?: number | Promise<number> | (() => Promise<number>);
   /** Replaces the platform's store. With `null`, versions may go backwards after a restart or in another tab. */
   floorStore?: FloorStore | null;
   /**

@@ -95,6 +95,7 @@ describe("the page's loading", () => {
       const request = { method, path, body: Buffer.concat(await incoming.toArray()) };
       requests.push(request);
       const status = await interceptRequest(request);
+      response.sendDate = !status;
       if (status) return void response.writeHead(status, { "retry-after": "10" }).end();
       const url = new URL(path, path.startsWith("/v1/") ? relayUrl : pageServer.url);
       const headers = { "accept-encoding": "identity" };
@@ -209,6 +210,43 @@ describe("the page's loading", () => {
       await reader.waitForOutcome();
       assert.match(await reader.getText("#alert"), /busy/);
       assert.equal(countRequests("/v1/"), 1);
+    });
+
+    /** Shifts `Date.now` in the page and its workers, by the number in the latest message on the channel `clock`. */
+    const openWithWrongClock = async (): Promise<Reader> => {
+      const shim = `{
+        let [offsetMs, readTime] = [-600000, Date.now];
+        Date.now = () => readTime() + offsetMs;
+        (self.clockChannel = new BroadcastChannel("clock")).onmessage = ({ data }) => (offsetMs = data);
+      }`;
+      await getReader().page.evaluateOnNewDocument(`${shim}; window.Blob = class extends Blob {
+        constructor(parts, options) { super([${JSON.stringify(shim)}, ...parts], options) }
+      }`);
+      await getReader().page.goto(origin.url, { waitUntil: "domcontentloaded" });
+      return getReader();
+    };
+
+    test("measures the origin's time again after the device has corrected its clock", async () => {
+      const reader = await openWithWrongClock();
+      await reader.openKey(KIDNEY_GUIDE.key);
+      assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+      await reader.page.evaluate('new BroadcastChannel("clock").postMessage(0)');
+      await reader.waitUntil("Date.now() > new Date().getTime() - 1000");
+      await reader.waitForGuide("guide/paracetamol");
+    });
+
+    test("uses the origin's time although its first reply is late or an error", async () => {
+      for (const status of [undefined, 503]) {
+        let releaseReply = (): void => {};
+        const gate = new Promise<void>((resolve) => (releaseReply = resolve));
+        interceptRequest = ({ method }) => (method === "HEAD" ? gate.then(() => status) : undefined);
+        const reader = status ? await getReader().page.reload().then(getReader) : await openWithWrongClock();
+        await reader.openKey(KIDNEY_GUIDE.key);
+        assert.notEqual(await reader.getText("#alert"), "");
+        interceptRequest = () => undefined;
+        releaseReply();
+        await reader.waitForGuide(KIDNEY_GUIDE.key);
+      }
     });
 
     test("searches after the search code has failed to load", async (context) => {

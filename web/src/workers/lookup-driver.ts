@@ -70,6 +70,10 @@ export class LookupDriver {
     await limitStorageTime(this.#storedState.loadState(), 0).catch(() => {});
   }
 
+  setClockOffset(offsetMs: number): void {
+    this.#session.setClockOffsetMs(offsetMs);
+  }
+
   importView(view: PrefetchedView): void {
     if ("body" in view) this.#session.importView(view.relayUrl, view.body, view.latencyMs, performance.now());
     else this.#session.importRateLimit(view.relayUrl, view.retryAfter, performance.now());

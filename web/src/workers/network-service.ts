@@ -133,6 +133,10 @@ export class NetworkService {
     await driver.waitForStoredState();
   }
 
+  setClockOffset(clientId: number, offsetMs: number): void {
+    this.#getDriver(clientId).setClockOffset(offsetMs);
+  }
+
   removeClient(clientId: number): void {
     this.#drivers.delete(clientId);
   }

@@ -7,6 +7,7 @@
 //!
 //! The package has this whole module. The page loads it in two parts, `lookup_module.rs` and `search_module.rs`.
 
+mod clock;
 mod conversion;
 mod exchange;
 mod planner;

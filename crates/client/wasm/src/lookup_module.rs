@@ -1,5 +1,6 @@
 //! The part of the module that a lookup needs, which is all that a link to a guide waits for.
 
+mod clock;
 mod conversion;
 mod exchange;
 mod planner;

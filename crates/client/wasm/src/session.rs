@@ -1,27 +1,17 @@
 //! Bindings of [`Reader`] and its [`sans_io::Session`].
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tpir_client::sans_io::{self, Floor, LookupOptions, PreparedQuery, Reader};
 use tpir_client::{ClientConfig, EndpointPolicy, MatrixId, OUTDATED_CONFIG_MESSAGE};
 use wasm_bindgen::prelude::*;
 
+use crate::clock::Clock;
 use crate::conversion::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
 use crate::exchange::Exchange;
 use crate::planner::Planner;
 use crate::preparation::Preparation;
 use crate::seed::generate_seed;
-
-#[wasm_bindgen]
-extern "C" {
-    #[wasm_bindgen(js_namespace = Date, js_name = now)]
-    fn read_wall_clock_ms() -> f64;
-    #[wasm_bindgen(js_namespace = performance, js_name = now)]
-    fn read_monotonic_clock_ms() -> f64;
-}
 
 /// A [`sans_io::RootRecord`].
 #[derive(Serialize, Deserialize)]
@@ -34,6 +24,7 @@ struct RootRecord {
 #[wasm_bindgen]
 pub struct Session {
     reader: Reader,
+    clock: Clock,
     /// JavaScript never has a handle of these. The next operation of the kind takes its own.
     prepared_lookup: Option<PreparedQuery>,
     prepared_search: Option<PreparedQuery>,
@@ -51,20 +42,17 @@ impl Session {
     ) -> Result<Session, JsValue> {
         let config: ClientConfig = serde_wasm_bindgen::from_value(config)?;
         let policy = if uses_browser_urls { EndpointPolicy::Browser } else { EndpointPolicy::Sticky };
-        let clock_offset_ms = clock_offset_ms.unwrap_or(0.0);
-        if !clock_offset_ms.is_finite() {
-            return Err(JsError::new("clockOffsetMs must be a finite number").into());
-        }
-        // If the device later sets its clock back, the offset would do so a second time.
-        let origin_ms = (clock_offset_ms != 0.0).then(|| read_wall_clock_ms() - read_monotonic_clock_ms());
-        let read_clock = move || {
-            let min_time_ms = origin_ms.map_or(0.0, |origin_ms| origin_ms + read_monotonic_clock_ms());
-            Duration::from_millis((read_wall_clock_ms().max(min_time_ms) + clock_offset_ms) as u64)
-        };
-        let session = sans_io::Session::with_relays(&config, policy, Arc::new(read_clock)).map_err(JsError::from)?;
+        let clock = Clock::default();
+        clock.set_offset(clock_offset_ms.unwrap_or(0.0))?;
+        let session = sans_io::Session::with_relays(&config, policy, clock.create_reader()).map_err(JsError::from)?;
         let timeout = timeout_ms.map_or(Ok(LookupOptions::default().timeout), parse_milliseconds)?;
         let reader = Reader { session, floor: Floor::default(), timeout, generate_seed };
-        Ok(Self { reader, prepared_lookup: None, prepared_search: None })
+        Ok(Self { reader, clock, prepared_lookup: None, prepared_search: None })
+    }
+
+    #[wasm_bindgen(js_name = setClockOffsetMs)]
+    pub fn set_clock_offset_ms(&self, offset_ms: f64) -> Result<(), JsError> {
+        self.clock.set_offset(offset_ms)
     }
 
     #[wasm_bindgen(js_name = raiseFloor)]
