@@ -130,6 +130,8 @@ fn malformed_and_forged_queries_are_refused_and_make_the_relay_avoid_nobody() {
     let fetch_view =
         |path| decode::<ViewReply>(&runtime.block_on(client.get(path, MAX_VIEW_REPLY_BYTES)).unwrap()).unwrap();
     let ViewReply { view, parts } = fetch_view(tpir_protocol::relay::get_complete_view_path(MatrixId::Records));
+    let has_root_part = parts.iter().any(|part| tpir_protocol::relay::hash_part(part) == view.root_part);
+    assert!(has_root_part, "a browser that has cached a damaged copy has no other source");
     let keys = parts.iter().find(|part| tpir_protocol::relay::hash_part(part) == view.keys_part).unwrap();
     let keys: tpir_protocol::relay::KeyList = decode(keys).unwrap();
     let manifest = config.create_verifier().verify(&view.candidates[0].manifest).unwrap();

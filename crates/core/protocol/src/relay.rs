@@ -32,8 +32,8 @@ pub const MAX_VIEW_BYTES: usize = 1 << 20;
 pub const MAX_VIEW_REPLY_BYTES: usize = MAX_VIEW_BYTES + MAX_CANDIDATE_COUNT * (MAX_PART_BYTES + 2 * MAX_BLOB_BYTES);
 /// Five operators serve the newest version of at most three of the seven.
 pub const MAX_CANDIDATE_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE + 1;
-/// The key list, and three parts for each candidate.
-pub const MAX_INCLUDED_PART_COUNT: usize = 1 + 3 * MAX_CANDIDATE_COUNT;
+/// The root's part, the key list, and three parts for each candidate.
+pub const MAX_INCLUDED_PART_COUNT: usize = 2 + 3 * MAX_CANDIDATE_COUNT;
 /// Upper bound on HPKE's encapsulated key and tag.
 pub const MAX_SEALING_OVERHEAD_BYTES: usize = 2048;
 /// Upper bound on [`SealedQuery::ciphertext`].
@@ -44,7 +44,7 @@ pub const MAX_RELAYED_QUERY_BYTES: usize = QUORUM_SIZE * MAX_CIPHERTEXT_BYTES + 
 /// Upper bound on [`RelayedQuery::answer_bytes`]. It exceeds a full answer from the widest matrix.
 pub const MAX_ANSWER_BYTES: usize = 13 << 20;
 
-/// Returns the path of a [`ViewReply`] that includes the key list and every part of `matrix` that the view names.
+/// Returns the path of a [`ViewReply`] that includes the root's part, the key list and every part of `matrix` that the view names.
 pub fn get_complete_view_path(matrix: MatrixId) -> &'static str {
     match matrix {
         MatrixId::Records => "/v1/relay/view/records",

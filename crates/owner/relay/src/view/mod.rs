@@ -168,8 +168,9 @@ impl ViewPublisher {
         if reply != current.reply || responsive_operators != current.responsive_operators {
             let complete_replies = PerMatrix::from_fn(|matrix| {
                 let references = view.candidates.iter().filter_map(|candidate| candidate.metadata[matrix].base);
-                let mut hashes =
-                    Vec::from_iter(references.flat_map(|base| base.iterate_hashes()).chain([view.keys_part]));
+                let mut hashes = Vec::from_iter(
+                    references.flat_map(|base| base.iterate_hashes()).chain([view.keys_part, view.root_part]),
+                );
                 hashes.sort_unstable();
                 hashes.dedup();
                 let parts = hashes.iter().filter_map(|hash| parts.find_part(hash)).collect();

@@ -165,7 +165,7 @@ impl Model {
         }));
         let view = View {
             root_serial: self.root.serial,
-            root_part: add_part(encode(&self.update), false),
+            root_part: add_part(encode(&self.update), included_matrix.is_some()),
             keys_part: add_part(encode(&keys), included_matrix.is_some()),
             announcements: std::array::from_fn(|index| Some(announced[index].clone()?.announcement)),
             preferred_operators: OperatorSet::ALL,

@@ -9,6 +9,7 @@ use tpir_client::EndpointPolicy;
 use tpir_client::sans_io::PlannerStep;
 use tpir_fixtures::sealing::TestAnnouncer;
 use tpir_pir::OperatorId;
+use tpir_protocol::relay::PART_PATH_PREFIX;
 use tpir_table::SigningKey;
 use tpir_table::synthetic::generate_key;
 
@@ -31,6 +32,19 @@ fn replace_operators(model: &Model, ids: &[u8]) -> Model {
 
 fn run_lookups(client: &mut TestClient) {
     (0..20).for_each(|index| _ = client.run_lookup(&generate_key(index)).unwrap());
+}
+
+#[test]
+fn a_browser_whose_cache_has_damaged_parts_learns_the_root_document_from_the_complete_view() {
+    let old = Model::new();
+    let mut relay = old.sign_document(|_| {});
+    let mut client = TestClient::from_config(&old, &old.create_config(false), EndpointPolicy::Browser, |request| {
+        let mut response = relay.handle_request(request);
+        response.body.iter_mut().for_each(|body| body[0] ^= u8::from(request.path.starts_with(PART_PATH_PREFIX)));
+        response
+    });
+    run_lookups(&mut client);
+    assert_eq!(client.reader.session.get_trust_revision(), 1);
 }
 
 #[test]
