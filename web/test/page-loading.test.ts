@@ -156,14 +156,16 @@ describe("the page's loading", () => {
       for (const term of ["kidney", "xylophone"]) {
         const reader = await startVisit(context);
         await waitUntil(() => listQueries().length === 1);
+        // Once this has ended, the page has the metadata that the masks after a search need.
+        await reader.openKey("absent");
         await reader.searchTitles(term);
-        await waitUntil(() => listQueries().length === 3);
+        await waitUntil(() => listQueries().length === 4);
         traces.push(describeTraffic());
         for (const key of [KIDNEY_GUIDE.key, "guide/paracetamol"]) {
           await reader.openKey(key);
           assert.equal(await reader.getText("#guide-key"), key);
         }
-        assert.deepEqual(listQueries(), ["index 3", "index 2", "records 3", "records 2", "records 5"]);
+        assert.deepEqual(listQueries(), ["index 3", "records 5", "index 2", "records 3", "records 2", "records 5"]);
       }
       assert.deepEqual(traces[1], traces[0]);
     });

@@ -42,8 +42,6 @@ export class LookupDriver {
   /** Absent in Node.js, where `#operationPermits` starts one operation in each turn of the event loop. */
   readonly #startLimiter = typeof setImmediate === "function" ? undefined : new StartLimiter();
   #isClosed = false;
-  /** A preparation sends no masks if the operation that it prepares has started in the meantime. */
-  readonly #startCounts: Record<Operation, number> = { search: 0, get: 0 };
 
   /** Calls `createStoredState` once `config` has been validated. */
   constructor(
@@ -79,13 +77,19 @@ export class LookupDriver {
     else this.#session.importRateLimit(view.relayUrl, view.retryAfter, performance.now());
   }
 
-  recordStart(operation: Operation): void {
-    this.#startCounts[operation]++;
+  /** Returns whether it has sent three masks, for which the session must have a recent view and the metadata. */
+  prepareQuery(operation: Operation): boolean {
+    const exchange = this.#isClosed ? undefined : this.#session.prepareQuery(operation === "search", performance.now());
+    if (!exchange) return false;
+    this.#activity.trackRequest(this.#runExchange(exchange)).then(
+      (event) => event.free(),
+      () => {},
+    );
+    return true;
   }
 
-  async prepare(operation?: Operation, sendsMasksEarly = false): Promise<void> {
+  async prepare(operation?: Operation): Promise<void> {
     const preparation = this.#session.startPreparation(operation);
-    const startCounts = { ...this.#startCounts };
     const endTask = this.#activity.beginTask();
     try {
       // The next lookup reports an error.
@@ -106,9 +110,6 @@ export class LookupDriver {
       for (; events.length > 0; events = startRound()) {
         await Promise.all(events.map(async (event) => (await event).free()));
       }
-      if (!sendsMasksEarly || !isLoaded || this.#isClosed) return;
-      const operations: Operation[] = operation ? [operation] : ["search", "get"];
-      for (const kind of operations) if (startCounts[kind] === this.#startCounts[kind]) this.#prepareQuery(kind);
     } finally {
       preparation.free();
     }
@@ -153,15 +154,6 @@ export class LookupDriver {
     this.#isClosed = true;
     this.#transport.close?.();
     for (const controller of this.#abortControllers.values()) controller.abort();
-  }
-
-  #prepareQuery(operation: Operation): void {
-    const exchange = this.#session.prepareQuery(operation === "search", performance.now());
-    if (exchange)
-      this.#activity.trackRequest(this.#runExchange(exchange)).then(
-        (event) => event.free(),
-        () => {},
-      );
   }
 
   #loadState(): Promise<void> {

@@ -19,6 +19,7 @@ import { measureRoundDelayMs } from "./search-bindings.js";
 import { SearchModuleLoader } from "./search-module.js";
 import type { StallMonitor } from "./stall-monitor.js";
 import { type SessionState, StoredState } from "./stored-state.js";
+import { sleep } from "./timers.js";
 import type { Transport } from "./transport.js";
 
 /** Decoding a small record takes microseconds after `prepareDecoder`, but one preemption can take 10 ms. */
@@ -29,6 +30,8 @@ const RECORD_COST_MS = 0.5;
 const SEARCH_COST_FRACTION = 1 / 3;
 /** A visit's first ranking runs code that the host has not yet optimised. */
 const RANKING_ALLOWANCE_FACTOR = 3;
+/** The time for the platform to hand a sealed request to the kernel. */
+const MASK_DEPARTURE_MS = 20;
 const PROGRESS_INTERVAL_MS = 100;
 
 /** The methods that the network worker calls on the application's thread. */
@@ -83,6 +86,8 @@ export class NetworkService {
   readonly #settings = new WeakMap<LookupDriver, ClientSettings>();
   #searchModule: SearchModuleLoader | undefined;
   #lastJobId = 0;
+  /** The lookups and searches of all clients so far. */
+  #startCount = 0;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
     this.#platform = platform;
@@ -150,18 +155,31 @@ export class NetworkService {
     return this.#getDriver(clientId).waitForCloseTime();
   }
 
-  prepareClient(clientId: number, operation?: Operation): Promise<void> {
-    const driver = this.#getDriver(clientId);
+  async prepareClient(clientId: number, operation?: Operation): Promise<void> {
+    const [driver, startCount] = [this.#getDriver(clientId), this.#startCount];
     // The workload makes the host compile code that a search would otherwise wait for. The next search reports a failure.
     if (operation !== "get") this.#searchModule?.loadModule().then(measureRoundDelayMs, () => {});
-    return driver.prepare(operation, this.#settings.get(driver)?.sendsMasksEarly);
+    await driver.prepare(operation);
+    // Another operation may have made the masks needless, and its work on a key could delay them.
+    if (!this.#settings.get(driver)?.sendsMasksEarly || startCount !== this.#startCount) return;
+    if (operation !== "search") driver.prepareQuery("get");
+    // With this metadata, the masks of the lookup after the search can leave before its ranking starts.
+    if (operation !== "get" && driver.prepareQuery("search")) driver.prepare("get").catch(() => {});
+  }
+
+  /** Precedes a ranking, which may share a core with this thread. No masks may be sealed or sent during it or after it. */
+  async #prepareLookupAfterSearch(clientId: number): Promise<void> {
+    const driver = this.#getDriver(clientId);
+    if (this.#settings.get(driver)?.sendsMasksEarly && driver.prepareQuery("get")) await sleep(MASK_DEPARTURE_MS);
+    // The next call of `get` reports any error of its preparation.
+    else driver.prepare("get").catch(() => {});
   }
 
   /** Returns the id of the job whose result the application may see. */
   getRecord(clientId: number, key: string, minVersion: bigint, settings: OperationSettings): Promise<number> {
     // The encoder would replace a lone surrogate, and so name another record. The empty key is refused as invalid.
     const keyBytes = new TextEncoder().encode(/\p{Surrogate}/u.test(key) ? "" : key);
-    return this.#runOperation(clientId, "get", settings, {
+    return this.#runOperation(clientId, settings, {
       startPlanner: (session) => session.startLookup(keyBytes, minVersion, performance.now()),
       runDecoderStep: (step) => {
         if (step.kind !== "findRecord") throw new Error(`a lookup has no step ${step.kind}`);
@@ -202,13 +220,12 @@ export class NetworkService {
         allowanceFactor,
       );
     };
-    return this.#runOperation(clientId, "search", settings, {
+    return this.#runOperation(clientId, settings, {
       startPlanner: (session) => session.startSearch(performance.now()),
       runDecoderStep: async (step, planner) => {
         if (step.kind === "findRecord") throw new Error(`a search has no step ${step.kind}`);
         if (step.kind === "rankTitles") {
-          // The next call of `get` reports any error of its preparation.
-          if (settings.preparesGet) this.prepareClient(clientId, "get").catch(() => {});
+          if (settings.preparesGet) await this.#prepareLookupAfterSearch(clientId);
           return runJob(step.publicPage, RANKING_ALLOWANCE_FACTOR, (jobId) => {
             const id = { operationId: settings.operationId, jobId };
             return this.#decoder.callMethod("sendRanking", id, term, step.rows, settings.filter).then(() => jobId);
@@ -226,15 +243,13 @@ export class NetworkService {
 
   async #runOperation(
     clientId: number,
-    kind: Operation,
     settings: OperationSettings,
     steps: Pick<OperationHandle<number>, "startPlanner" | "runDecoderStep">,
   ): Promise<number> {
     const acceptsLateResult = settings.acceptsLateResult ?? false;
     const reportBytes = this.#createProgressReporter(settings);
-    const driver = this.#getDriver(clientId);
-    driver.recordStart(kind);
-    const operation = driver.runOperation({ ...steps, acceptsLateResult, reportBytes });
+    this.#startCount++;
+    const operation = this.#getDriver(clientId).runOperation({ ...steps, acceptsLateResult, reportBytes });
     const { isLate, output } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
     if (isLate && !acceptsLateResult) throw createRefusalError(getDecodingTimeoutRefusal());
     return output;
