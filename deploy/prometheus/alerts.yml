@@ -184,7 +184,7 @@ groups:
         expr: max_over_time(tpir_probe_endpoint_fault{fault="shared"}[1h]) == 1
         labels: { severity: critical }
         annotations:
-          summary: The browser URL ends at a server that can also read another operator's shares.
+          summary: The endpoint's server is also that of another operator or of a relay.
 
       - alert: TpirEndpointLying
         expr: max_over_time(tpir_probe_endpoint_fault{fault="lying"}[1h]) == 1

@@ -372,7 +372,7 @@ tests:
         exp_alerts:
           - exp_labels: { operator: faulty, fault: shared, severity: critical }
             exp_annotations:
-              summary: The browser URL ends at a server that can also read another operator's shares.
+              summary: The endpoint's server is also that of another operator or of a relay.
       - alertname: TpirEndpointLying
         eval_time: 20m
         exp_alerts:

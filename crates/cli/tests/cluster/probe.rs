@@ -300,7 +300,7 @@ fn status_names_expiring_missing_and_shared_public_certificates() {
     fixture.kill_operators(&[5]);
     fixture.start_cluster("");
     let text = run_status(6);
-    assert!(text.contains("Lookups are not private: the browser URLs of operators 4, 5 share"), "{text}");
+    assert!(text.contains("Lookups are not private: operator 4, operator 5 share"), "{text}");
     assert!(text.contains("is shared: it has a certificate key in common with operator 4"), "{text}");
 }
 

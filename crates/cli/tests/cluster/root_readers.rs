@@ -3,7 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tpir_deploy::Role;
+use tpir_deploy::{Role, RootSigner, update_deployment};
 use tpir_fixtures::wait_until;
 use tpir_protocol::deployment::OperatorDescriptor;
 
@@ -69,4 +69,19 @@ fn outdated_configuration_gets_a_warning_and_then_a_refusal_that_says_what_to_do
     fixture.kill_operators(&[1, 2, 3]);
     let stderr = get_stderr(&fixture, "get key-0 --config client.toml", 3);
     assert_eq!(stderr.matches("get the current client.toml from the table's owner").count(), 1, "{stderr}");
+}
+
+#[test]
+fn status_reports_the_refusal_of_a_configuration_that_readers_cannot_update() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    // Readers count another text of the same CA as a replacement, and the running nodes still serve under it.
+    let mut operators = fixture.load_client_config().operators[..3].to_vec();
+    operators.iter_mut().for_each(|operator| operator.ca_certificate_pem.push('\n'));
+    update_deployment(RootSigner::open(&fixture.get_path("keys/owner"), None).unwrap(), operators).unwrap();
+    fixture.run_command("owner publish --keys keys/owner");
+    let is_successful = |arguments| fixture.create_command(arguments).output().unwrap().status.success();
+    wait_until("the old configuration is refused", || !is_successful("get key-0 --config client.toml --timeout 5"));
+    wait_until("the new configuration works", || is_successful("status --config keys/owner/client.toml"));
+    let stdout = String::from_utf8(fixture.assert_exit_code("status --config client.toml", 3).stdout).unwrap();
+    assert!(stdout.contains("a lookup with this configuration failed"), "{stdout}");
 }

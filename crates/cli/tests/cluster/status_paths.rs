@@ -97,3 +97,31 @@ fn operators_without_a_public_port_serve_through_relays_and_count_as_down_direct
     let text = String::from_utf8(fixture.run_command("status --config changed.toml --browsers")).unwrap();
     assert!(text.contains("readers have no fallback from the relays: 0 operators serve browsers"), "{text}");
 }
+
+#[test]
+fn status_finds_a_native_endpoint_on_the_host_of_another_operator() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.wait_for_relays(7);
+    let library_path = fixture.compile_library("resolve_from_file.c");
+    let hosts = ["one.test", "two.test", "127.0.0.1", "localhost"].map(|name| format!("{name} 127.0.0.1\n"));
+    fixture.write_file("hosts", hosts.concat());
+    let run_with_hosts = |host_names: &[&str]| {
+        let mut config = fixture.load_client_config();
+        for (operator, host_name) in config.operators.iter_mut().zip(host_names) {
+            operator.endpoints[0] = operator.endpoints[0].replace("127.0.0.1", host_name);
+        }
+        fixture.write_file("changed.toml", toml::to_string(&config).unwrap());
+        let mut command = fixture.create_command("status --config changed.toml --max-latency-ms 60000 --json");
+        let output = command
+            .env("LD_PRELOAD", &library_path)
+            .env("TPIR_TEST_HOSTS_FILE", fixture.get_path("hosts"))
+            .output()
+            .unwrap();
+        (output.status.code(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    };
+    assert_eq!(run_with_hosts(&["one.test"]).0, Some(0));
+    let (exit_code, report) = run_with_hosts(&["one.test", "two.test"]);
+    assert_eq!(exit_code, Some(6), "{report}");
+    let fault = &report["operators"][0]["endpoints"][0]["faults"]["shared"];
+    assert_eq!(fault, "it has the address 127.0.0.1 in common with operator 2");
+}

@@ -87,7 +87,7 @@ impl Probe {
         let chain = server.fetch_certificate_chain().await.context("a browser cannot connect")?;
         let certificate = chain.first().context("the server sent no certificate")?;
         let addresses = lookup_host(&server.address).await?.map(|address| address.ip());
-        report.server = Some(ServerIdentity::new(url, addresses, certificate.clone())?);
+        report.endpoint.server = Some(ServerIdentity::new(url, addresses, certificate.clone())?);
         let (_, leaf) = x509_parser::parse_x509_certificate(certificate)?;
         let (not_before, not_after) = (leaf.validity().not_before.timestamp(), leaf.validity().not_after.timestamp());
         report.certificate_expiry_timestamp = Some(not_after);

@@ -41,7 +41,8 @@ type TransportWrapper = Box<dyn Fn(Arc<dyn Transport>) -> Arc<dyn Transport> + S
 pub struct Probe {
     /// Has the operators of the newest root document whose descriptors the probe has obtained.
     config: ClientConfig,
-    is_config_outdated: bool,
+    /// The configuration as readers have it, once the owner has changed its operators.
+    outdated_config: Option<ClientConfig>,
     /// Follows the root documents in head replies, as a reader does.
     verifier: ManifestVerifier,
     /// Its clients use only the direct path.
@@ -60,7 +61,7 @@ impl Probe {
         let (verifier, wrap) = (config.create_verifier(), Box::new(|transport| transport));
         let probe = Self {
             config,
-            is_config_outdated: false,
+            outdated_config: None,
             verifier,
             factory,
             wrap,
@@ -105,7 +106,7 @@ impl Probe {
         if self.follow_operator_changes(&report).await? {
             report = self.survey_endpoints().await;
         }
-        report.is_config_outdated = self.is_config_outdated;
+        report.is_config_outdated = self.outdated_config.is_some();
         for (route, excluded) in plan_readers(&report) {
             for matrix in MatrixId::ALL {
                 let mut refusal = self.run_reader(&route, excluded, matrix, &mut report).await?;
@@ -119,8 +120,11 @@ impl Probe {
         self.check_lag(&mut report).await;
         report.count_serving_operators();
         self.check_paths(&mut report).await;
-        report.find_shared_servers();
+        report.find_shared_servers().await;
         report.summarize(self.max_latency, self.config.allows_direct_path());
+        if report.lookup_refusal.is_none() {
+            report.lookup_refusal = self.check_outdated_config().await?;
+        }
         Ok(report)
     }
 }

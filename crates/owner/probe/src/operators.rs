@@ -22,7 +22,7 @@ impl Probe {
         if newest.serial <= configured.serial || newest.operator_hashes == configured_hashes {
             return Ok(false);
         }
-        self.is_config_outdated = true;
+        self.outdated_config.get_or_insert_with(|| self.config.clone());
         let (transport, request) =
             (self.create_transport(), encode(&RootRequest { serial: configured.serial, update: None }));
         let fetch_update = async |operator: OperatorId, address: &str| {

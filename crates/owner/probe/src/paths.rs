@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use futures::future::{join, join_all};
 use http::Request;
 use tokio::time::timeout;
-use tpir_client::{ClientConfig, ClientFactory, ClientOptions, EndpointPolicy, Transport};
+use tpir_client::{ClientConfig, ClientError, ClientFactory, ClientOptions, EndpointPolicy, Transport};
 use tpir_protocol::lookup::RELEASE_PATH;
 use tpir_transport::browser::RelayTls;
 
@@ -32,6 +32,15 @@ impl Probe {
         let (browser_refusal, relays) = join(check_direct_path, join_all(relay_checks)).await;
         report.direct_refusals.browser = report.direct_refusals.browser.take().or(browser_refusal);
         report.relays = relays;
+    }
+
+    /// Returns why a reader with the outdated configuration is refused. Unlike the probe, it follows only some changes.
+    pub(crate) async fn check_outdated_config(&self) -> Result<Option<String>, ClientError> {
+        let Some(config) = &self.outdated_config else { return Ok(None) };
+        let factory = ClientFactory::new(config)?;
+        let transport = (self.wrap)(Arc::new(factory.create_transport(Arc::default())));
+        let error = fetch_random_key(&factory, transport, EndpointPolicy::Sticky).await.err();
+        Ok(error.map(|error| sanitize_evidence(format_args!("a lookup with this configuration failed: {error}"))))
     }
 
     async fn check_relay(&self, url: &str, serves_browsers: bool) -> RelayReport {

@@ -16,7 +16,7 @@ const ROUND_TRIP_DIVISOR: u32 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
-    /// A browser URL has an address, a key or a certificate in common with another operator's.
+    /// It has an address, a key or a certificate in common with another operator, or an operator has with a relay.
     Shared,
     /// It sent an answer or metadata that contradicts the signed table, or two different answers to one query.
     Lying,
@@ -116,8 +116,6 @@ pub struct BrowserUrlReport {
     pub endpoint: EndpointReport,
     /// In seconds since the Unix epoch. `None` unless a certificate was verified.
     pub certificate_expiry_timestamp: Option<i64>,
-    #[serde(skip)]
-    pub(crate) server: Option<ServerIdentity>,
 }
 
 impl BrowserUrlReport {
@@ -151,6 +149,8 @@ pub struct EndpointReport {
     pub answer_count: usize,
     /// The first evidence of each fault.
     pub faults: BTreeMap<Fault, String>,
+    #[serde(skip)]
+    pub(crate) server: Option<ServerIdentity>,
 }
 
 /// An error can quote an operator, and is printed to terminals.

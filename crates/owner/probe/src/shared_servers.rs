@@ -1,25 +1,46 @@
-//! Browser URLs of different operators that end at one server, which can then read the shares of all of them.
+//! Endpoints of different operators, or of an operator and a relay, that end at one server.
 
+use std::fmt;
 use std::net::IpAddr;
 
 use anyhow::Result;
+use futures::future::join_all;
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
-use tpir_pir::OperatorSet;
+use tokio::net::lookup_host;
+use tokio::time::timeout;
+use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::{is_loopback_url, parse_host};
+use tpir_protocol::deployment::split_address;
 use tpir_transport::{KeyHash, hash_certificate_key};
 
+use crate::browser::CHECK_TIMEOUT;
 use crate::{Fault, Report};
 
-/// What a verified handshake shows about whoever terminates TLS for a URL.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Party {
+    Operator(OperatorId),
+    Relays,
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Operator(id) => write!(formatter, "operator {id}"),
+            Self::Relays => formatter.write_str("a relay"),
+        }
+    }
+}
+
+/// What name resolution and a browser's handshake show about whoever terminates TLS for an endpoint.
 #[derive(Clone, Debug)]
 pub(crate) struct ServerIdentity {
-    /// `None` for a loopback URL, since the operators of a local cluster share that host on purpose.
+    /// `None` unless browsers connect to it, and for a loopback URL, which the operators of a local cluster share on purpose.
     host: Option<ServerName<'static>>,
     addresses: Vec<IpAddr>,
-    certificate: CertificateDer<'static>,
-    key: KeyHash,
+    certificate: Option<CertificateDer<'static>>,
+    key: Option<KeyHash>,
 }
 
 impl ServerIdentity {
@@ -32,14 +53,29 @@ impl ServerIdentity {
         Ok(Self {
             host: parse_host(url).filter(|_| is_remote).map(ServerName::try_from).transpose()?,
             addresses: addresses.filter(|_| is_remote).collect(),
-            key: hash_certificate_key(&certificate)?,
-            certificate,
+            key: Some(hash_certificate_key(&certificate)?),
+            certificate: Some(certificate),
+        })
+    }
+
+    /// `address` is `host:port` or a URL. Returns `None` if its host is loopback or does not resolve.
+    async fn resolve_host(address: &str) -> Option<Self> {
+        let host = parse_host(address).or_else(|| Some(split_address(address).ok()?.0.into()))?;
+        if host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback()) {
+            return None;
+        }
+        let addresses = timeout(CHECK_TIMEOUT, lookup_host((host, 0))).await.ok()?.ok()?;
+        Some(Self {
+            host: None,
+            addresses: addresses.map(|address| address.ip()).collect(),
+            certificate: None,
+            key: None,
         })
     }
 
     /// Returns what the two servers have in common.
     fn find_overlap(&self, other: &Self) -> Option<String> {
-        if self.key == other.key {
+        if self.key.is_some() && self.key == other.key {
             return Some("a certificate key".into());
         }
         if let Some(address) = self.addresses.iter().find(|address| other.addresses.contains(address)) {
@@ -49,31 +85,44 @@ impl ServerIdentity {
     }
 
     fn is_certified_as(&self, other: &Self) -> bool {
-        let parsed = ParsedCertificate::try_from(&self.certificate).ok();
+        let parsed = self.certificate.as_ref().and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
         parsed.zip(other.host.as_ref()).is_some_and(|(parsed, host)| verify_server_name(&parsed, host).is_ok())
     }
 }
 
 impl Report {
-    pub(crate) fn find_shared_servers(&mut self) {
-        let servers = Vec::from_iter(self.operators.iter().flat_map(|operator| {
-            operator.browser_urls.iter().filter_map(|url| Some((operator.id, url.server.clone()?)))
-        }));
-        let mut sharing = OperatorSet::default();
+    pub(crate) async fn find_shared_servers(&mut self) {
+        let mut endpoints = Vec::new();
         for operator in &mut self.operators {
-            for url in &mut operator.browser_urls {
-                let mut others = servers.iter().filter(|(id, _)| *id != operator.id);
-                let overlap = others.find_map(|(id, other)| Some((id, url.server.as_ref()?.find_overlap(other)?)));
-                if let Some((id, overlap)) = overlap {
-                    url.endpoint
-                        .add_fault(Fault::Shared, format_args!("it has {overlap} in common with operator {id}"));
-                    sharing |= OperatorSet::from_iter([operator.id]);
-                }
+            let browser_urls = operator.browser_urls.iter_mut().map(|url| &mut url.endpoint);
+            let party = Party::Operator(operator.id);
+            endpoints.extend(operator.endpoints.iter_mut().chain(browser_urls).map(|endpoint| (party, endpoint)));
+        }
+        endpoints.extend(self.relays.iter_mut().map(|relay| (Party::Relays, &mut relay.url.endpoint)));
+        // An address that serves no version may be another party's, since an operator can advertise any address.
+        let unresolved =
+            endpoints.iter_mut().filter(|(_, endpoint)| endpoint.server.is_none() && endpoint.version.is_some());
+        join_all(
+            unresolved
+                .map(async |(_, endpoint)| endpoint.server = ServerIdentity::resolve_host(&endpoint.address).await),
+        )
+        .await;
+
+        let servers =
+            Vec::from_iter(endpoints.iter().filter_map(|(party, endpoint)| Some((*party, endpoint.server.clone()?))));
+        let mut sharing_parties = Vec::new();
+        for (party, endpoint) in endpoints {
+            let mut others = servers.iter().filter(|(other_party, _)| *other_party != party);
+            let overlap =
+                others.find_map(|(party, other)| Some((party, endpoint.server.as_ref()?.find_overlap(other)?)));
+            if let Some((other_party, overlap)) = overlap {
+                endpoint.add_fault(Fault::Shared, format_args!("it has {overlap} in common with {other_party}"));
+                sharing_parties.push(party.to_string());
             }
         }
-        let ids = Vec::from_iter(sharing.iter().map(|id| id.to_string())).join(", ");
-        self.privacy_failure = (!sharing.is_empty()).then(|| {
-            format!("the browser URLs of operators {ids} share servers, which can read more than one operator's shares")
+        sharing_parties.dedup();
+        self.privacy_failure = (!sharing_parties.is_empty()).then(|| {
+            format!("{} share servers, which can read the traffic of more than one of them", sharing_parties.join(", "))
         });
     }
 }
@@ -81,11 +130,39 @@ impl Report {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{BrowserUrlReport, EndpointReport, OperatorReport, RelayReport};
 
     fn create_server(host: &str, address: &str, certified_name: &str) -> ServerIdentity {
         let certificate = rcgen::generate_simple_self_signed([certified_name.into()]).unwrap().cert;
         let addresses = [address.parse().unwrap()].into_iter();
         ServerIdentity::new(&format!("https://{host}"), addresses, certificate.der().clone()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_relay_on_an_operators_address_is_shared_if_both_serve() {
+        for (version, expected) in [(Some(1), true), (None, false)] {
+            let create_endpoint =
+                |address: &str, version| EndpointReport { address: address.into(), version, ..Default::default() };
+            let operator = OperatorReport {
+                id: OperatorId::new(1).unwrap(),
+                name: String::new(),
+                version,
+                lag: None,
+                latency_ms: None,
+                mirror_release: None,
+                serving_endpoint_count: 0,
+                errors: Vec::new(),
+                endpoints: vec![create_endpoint("192.0.2.1:7702", version)],
+                browser_urls: Vec::new(),
+            };
+            let url =
+                BrowserUrlReport { endpoint: create_endpoint("https://192.0.2.1", Some(1)), ..Default::default() };
+            let relays = vec![RelayReport { url, serves_native_clients: true, serves_browsers: false }];
+            let mut report = Report { operators: vec![operator], relays, ..Report::default() };
+            report.find_shared_servers().await;
+            assert_eq!(report.relays[0].url.endpoint.faults.contains_key(&Fault::Shared), expected);
+            assert_eq!(report.privacy_failure.is_some_and(|text| text.starts_with("operator 1, a relay")), expected);
+        }
     }
 
     #[test]
