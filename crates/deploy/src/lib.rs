@@ -22,7 +22,7 @@ pub use benchmark_chain::install_benchmark_chain;
 pub use keys::CertificateOptions;
 pub use migration::{MigrationOptions, MigrationReport, fetch_existing_manifests, migrate_table};
 pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
-pub use operator::{OperatorOptions, create_operator};
+pub use operator::{OperatorOptions, create_operator, load_descriptor};
 pub use owner::{create_owner, update_deployment};
 pub use relays::set_relay_urls;
 pub use retirement::{fetch_retirement_position, read_retirement_position};

@@ -13,7 +13,7 @@ use tpir_table::{RootChain, TableId};
 use crate::addresses::list_owner_hosts;
 use crate::authority::CertificateAuthority;
 use crate::file_names::{DEPLOYMENT, EDITOR_CONFIG};
-use crate::files::{FileMode, create_empty_directory, write_toml};
+use crate::files::{FileMode, create_key_directory, write_toml};
 use crate::keys::write_authority;
 use crate::root::{RootSigner, generate_key, update_editor_config};
 
@@ -43,10 +43,11 @@ pub fn create_owner(
     validate_deployment(&deployment)?;
     let editor_config = deployment.to_editor_config(tpir_publisher::generate_editor_token(FIRST_EDITOR_NAME)?);
 
-    create_empty_directory(key_directory)?;
-    write_authority(key_directory, &authority)?;
-    write_toml(&key_directory.join(EDITOR_CONFIG), &editor_config, FileMode::Secret)?;
-    RootSigner::initialize(key_directory, root_key, deployment)
+    create_key_directory(key_directory, DEPLOYMENT, || {
+        write_authority(key_directory, &authority)?;
+        write_toml(&key_directory.join(EDITOR_CONFIG), &editor_config, FileMode::Secret)?;
+        RootSigner::initialize(key_directory, root_key, deployment)
+    })
 }
 
 /// Replaces the descriptors that have the ids of `operators`, in the deployment file and in `client.toml`.

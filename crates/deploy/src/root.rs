@@ -11,7 +11,7 @@ use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
 use tpir_transport::{hash_certificate_key, load_certificates};
 
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
-use crate::files::{FileMode, write_text, write_toml};
+use crate::files::{FileMode, update_toml, write_text, write_toml};
 
 /// The owner's key directory with its root key. Each change signs the next root document and rewrites the public files.
 pub struct RootSigner {
@@ -134,23 +134,31 @@ impl RootSigner {
 /// Writes the deployment file, and then the files that derive from it.
 pub(crate) fn write_public_files(key_directory: &Path, deployment: &Deployment, document: &RootDocument) -> Result<()> {
     write_toml(&key_directory.join(DEPLOYMENT), deployment, FileMode::Public)?;
-    write_derived_files(key_directory, deployment, document)
+    write_derived_files(key_directory, deployment, document).map(drop)
 }
 
-/// Writes `client.toml` last, so that its serial shows whether the files are complete.
-fn write_derived_files(key_directory: &Path, deployment: &Deployment, document: &RootDocument) -> Result<()> {
+/// Writes `client.toml` last, so that its serial shows whether the files are complete. Returns whether it was outdated.
+pub(crate) fn write_derived_files(
+    key_directory: &Path,
+    deployment: &Deployment,
+    document: &RootDocument,
+) -> Result<bool> {
     if !document.revoked_node_keys.is_empty() {
         update_editor_config(key_directory, deployment)?;
     }
     let client_config = deployment.to_client_config(Some("client.floor".into()));
     if deployment.relay_ca_certificate_pem.is_some() {
-        write_toml(
+        update_toml(
             &key_directory.join(DIRECT_CLIENT_CONFIG),
             &client_config.clone().without_relays(),
             FileMode::Public,
         )?;
     }
-    write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)
+    // The owner sets `direct_fallback` by hand, and it is valid only with relays.
+    let path = key_directory.join(CLIENT_CONFIG);
+    let former = tpir_files::load_toml::<ClientConfig>(&path).ok().filter(|_| !deployment.relay_urls.is_empty());
+    let direct_fallback = former.and_then(|config| config.direct_fallback);
+    update_toml(&path, &ClientConfig { direct_fallback, ..client_config }, FileMode::Public)
 }
 
 /// Keeps the token. Does nothing if the file has been moved away.
@@ -160,7 +168,7 @@ pub(crate) fn update_editor_config(key_directory: &Path, deployment: &Deployment
         return Ok(());
     }
     let token = tpir_files::load_toml::<EditorConfig>(&path)?.token;
-    write_toml(&path, &deployment.to_editor_config(token), FileMode::Secret)
+    update_toml(&path, &deployment.to_editor_config(token), FileMode::Secret).map(drop)
 }
 
 pub(crate) fn generate_key() -> SigningKey {

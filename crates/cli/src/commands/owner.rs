@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tpir_bench::load::options::parse_operator;
 use tpir_deploy::apply::apply_owner_file;
 use tpir_deploy::{
-    RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, publish_root,
+    RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, load_descriptor, publish_root,
     read_retirement_position, send_suspension, set_relay_urls, update_deployment,
 };
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
@@ -148,7 +148,7 @@ impl RootArguments {
 
 impl DescriptorArguments {
     fn load_descriptors(&self) -> Result<Vec<OperatorDescriptor>> {
-        Ok(self.descriptor_files.iter().map(|path| tpir_files::load_toml(path)).collect::<Result<_, _>>()?)
+        self.descriptor_files.iter().map(|path| load_descriptor(path)).collect()
     }
 }
 

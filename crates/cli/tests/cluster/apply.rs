@@ -36,7 +36,7 @@ fn write_certificate(fixture: &Fixture, directory: &str, host_name: &str, expiry
 }
 
 /// Applies the manual's examples in the directories `1` to `7` and `owner`. No node starts.
-fn apply_examples() -> Fixture {
+pub fn apply_examples() -> Fixture {
     let fixture = Fixture::new();
     fs::create_dir_all(fixture.get_path("owner/descriptors")).unwrap();
     for id in 1..=7 {
@@ -55,7 +55,7 @@ fn apply_examples() -> Fixture {
     fixture
 }
 
-fn send_descriptor(fixture: &Fixture, id: u8) {
+pub fn send_descriptor(fixture: &Fixture, id: u8) {
     let descriptor = fixture.read_file(&format!("{id}/keys/descriptor.toml"));
     fixture.write_file(&format!("owner/descriptors/{id}.toml"), descriptor);
 }
@@ -65,7 +65,7 @@ fn send_deployment(fixture: &Fixture, id: u8) {
 }
 
 #[track_caller]
-fn replace_in_file(fixture: &Fixture, path: &str, old: &str, new: &str) {
+pub fn replace_in_file(fixture: &Fixture, path: &str, old: &str, new: &str) {
     let text = fixture.read_file(path);
     assert!(text.contains(old), "{path} lacks {old}");
     fixture.write_file(path, text.replacen(old, new, 1));
@@ -73,7 +73,7 @@ fn replace_in_file(fixture: &Fixture, path: &str, old: &str, new: &str) {
 
 /// Returns the first word of each node's result.
 #[track_caller]
-fn list_results(fixture: &Fixture, command: &str) -> String {
+pub fn list_results(fixture: &Fixture, command: &str) -> String {
     let table = String::from_utf8(fixture.run_command(command)).unwrap();
     Vec::from_iter(table.lines().skip(1).map(|line| line.split_whitespace().nth(2).unwrap())).join(" ")
 }
@@ -214,6 +214,7 @@ fn an_update_changes_only_what_the_file_changes() {
 fn a_private_key_in_a_certificate_file_reaches_no_public_file() {
     let fixture = apply_examples();
     let expected_chain = fixture.read_file("1/fullchain.pem");
+    replace_in_file(&fixture, "1/operator.toml", "privkey.pem", "fullchain.pem");
     for (certificate_path, key_path) in [
         ("1/fullchain.pem", "1/privkey.pem"),
         ("1/keys/ca.crt", "1/keys/ca.key"),
@@ -221,16 +222,53 @@ fn a_private_key_in_a_certificate_file_reaches_no_public_file() {
     ] {
         fixture.write_file(certificate_path, fixture.read_file(key_path) + &fixture.read_file(certificate_path));
         fs::set_permissions(fixture.get_path(certificate_path), fs::Permissions::from_mode(0o600)).unwrap();
+        fixture.run_command("operator apply 1/operator.toml");
+        assert_eq!(fixture.read_file("1/nodes/scan-a/public.crt"), expected_chain);
     }
-    replace_in_file(&fixture, "1/operator.toml", "privkey.pem", "fullchain.pem");
     fs::remove_file(fixture.get_path("1/privkey.pem")).unwrap();
-    fixture.run_command("operator apply 1/operator.toml");
     fixture.run_command("node renew --dir 1/nodes/mirror --keys 1/keys");
-    assert_eq!(fixture.read_file("1/nodes/scan-a/public.crt"), expected_chain);
     for (path, bytes) in read_files(&fixture.get_path("1")) {
         let is_public = fs::metadata(&path).unwrap().permissions().mode() & 0o077 != 0;
         assert!(!is_public || !String::from_utf8_lossy(&bytes).contains("PRIVATE KEY"), "{}", path.display());
     }
+}
+
+#[test]
+fn crlf_line_endings_change_no_descriptor_or_deployment_file() {
+    let fixture = apply_examples();
+    for path in ["1/deployment.toml", "1/keys/ca.crt", "1/operator.toml", "owner/descriptors/2.toml"] {
+        fixture.write_file(path, fixture.read_file(path).replace('\n', "\r\n"));
+    }
+    replace_in_file(&fixture, "owner/descriptors/3.toml", "END CERTIFICATE-----\n", "END CERTIFICATE-----\n\n");
+    assert_eq!(list_results(&fixture, "operator apply 1/operator.toml"), ["unchanged"; 3].join(" "));
+    assert_eq!(list_results(&fixture, "owner apply owner/owner.toml"), ["unchanged"; 7].join(" "));
+}
+
+#[test]
+fn a_deployment_file_from_before_the_relays_is_refused() {
+    let fixture = apply_examples();
+    let deployment: Deployment = toml::from_str(&fixture.read_file("1/deployment.toml")).unwrap();
+    let older = Deployment { relay_urls: Vec::new(), relay_ca_certificate_pem: None, ..deployment };
+    fixture.write_file("1/deployment.toml", toml::to_string(&older).unwrap());
+    fixture.assert_usage_error("operator apply 1/operator.toml", "the deployment file is older");
+}
+
+#[test]
+fn a_remaining_publisher_keeps_its_directory() {
+    let fixture = apply_examples();
+    let (command, path) = ("owner apply owner/owner.toml", "owner/owner.toml");
+    let [third, fourth] = [3, 4].map(|index| format!("{{ address = \"p{index}.owner.example:7700\" }}"));
+    let (both, swapped) = (format!("{third}, {fourth}"), format!("{fourth}, {third}"));
+    assert_refused(&fixture, command, path, [&both, &swapped, "would change from 4 to 3; restore the order"]);
+    assert_refused(&fixture, command, path, [&both, &fourth, "set `name = \"publisher-4\"`"]);
+
+    replace_in_file(&fixture, path, &both, &fourth.replace('{', "{ name = 'publisher-4',"));
+    let stderr = String::from_utf8(fixture.assert_exit_code(command, 0).stderr).unwrap();
+    assert!(stderr.contains("does not list owner/nodes/publisher-3.") && !stderr.contains("publisher-4"), "{stderr}");
+    assert!(fixture.read_file("owner/nodes/publisher-4/config.toml").contains("replica_index = 3"));
+    // The directory of the removed replica, which also has index 3, does not affect a later change.
+    replace_in_file(&fixture, path, "p0.owner", "p5.owner");
+    fixture.run_command(command);
 }
 
 #[test]
@@ -261,6 +299,7 @@ fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
             "no public certificate is valid for pir.example",
         ],
         [name, "name = 'scan-a'", "two nodes have the name"],
+        [name, &add_setting("node.plaintext_listen = '0.0.0.0:8080'"), "must be a loopback address"],
         [name, "name = '../keys'", "must consist of ASCII letters"],
         [name, &add_setting("scan.threads = 1"), "scan_servers[1]: unknown field `threads`"],
         [name, &add_setting("scan.public_address = 'a:1'"), "`scan.public_address` cannot be set here"],

@@ -2,6 +2,7 @@
 
 mod admission;
 mod apply;
+mod apply_interruptions;
 mod bad_input;
 mod bench;
 mod certificate_expiry;

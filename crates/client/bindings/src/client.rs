@@ -40,7 +40,9 @@ impl Client {
                 "floor_file must be an absolute path, got {floor_file:?}"
             )));
         }
-        let config = toml::from_str(config_text).context("invalid config_text").map_err(TpirError::from_usage_error)?;
+        let config = toml::from_str(&tpir_files::normalize_line_endings(config_text))
+            .context("invalid config_text")
+            .map_err(TpirError::from_usage_error)?;
         Self::from_config(ClientConfig { floor_file: Some(floor_file.into()), ..config }, options)
     }
 

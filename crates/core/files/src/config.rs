@@ -44,6 +44,11 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     parse_file(path, None)
 }
 
+/// The TOML parser keeps a CRLF inside a multi-line string, which would change the hash of a descriptor with its certificate.
+pub fn normalize_line_endings(text: &str) -> String {
+    text.replace("\r\n", "\n")
+}
+
 fn resolve_all_paths<T: ResolvePaths>(mut config: T, path: &Path) -> T {
     config.resolve_paths(path.parent().unwrap_or(Path::new("")));
     config
@@ -51,6 +56,7 @@ fn resolve_all_paths<T: ResolvePaths>(mut config: T, path: &Path) -> T {
 
 fn parse_file<T: DeserializeOwned>(path: &Path, read_variable: Option<ReadVariable>) -> Result<T, ConfigError> {
     let text = std::fs::read_to_string(path).map_err(|source| ConfigError::Read { path: path.into(), source })?;
+    let text = normalize_line_endings(&text);
     let create_error = |offset: usize, message: &str| {
         let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
         ConfigError::Parse { path: path.into(), line_number, message: message.into() }

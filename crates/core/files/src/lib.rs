@@ -6,7 +6,9 @@ mod config;
 mod environment;
 mod replacement;
 
-pub use config::{ConfigError, ResolvePaths, load_config, load_settings, load_toml, resolve_path};
+pub use config::{
+    ConfigError, ResolvePaths, load_config, load_settings, load_toml, normalize_line_endings, resolve_path,
+};
 pub use replacement::{DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, replace_file, sync_directory};
 
 /// The systemd units set it, because they can write to no other directory outside the data directory.

@@ -76,6 +76,13 @@ impl Default for Limits {
 }
 
 impl NodeConfig {
+    pub fn check_plaintext_listener(&self) -> anyhow::Result<()> {
+        if let Some(address) = self.plaintext_listen {
+            anyhow::ensure!(address.ip().is_loopback(), "plaintext_listen must be a loopback address, got {address}");
+        }
+        Ok(())
+    }
+
     /// Returns a configuration with every optional setting at its default.
     pub fn new(listen: SocketAddr, deployment_file: PathBuf, identity: IdentityFiles) -> Self {
         Self {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use axum::Router;
 use parking_lot::Mutex;
 use prometheus_client::registry::{Metric, Registry};
@@ -69,9 +69,7 @@ impl Node {
     /// listener. `role` labels the metrics. The node is not ready until [`Node::set_readiness_check`] is called.
     pub async fn start(role: &'static str, config: &NodeConfig) -> Result<Self> {
         logging::initialize_logging(config)?;
-        if let Some(address) = config.plaintext_listen {
-            ensure!(address.ip().is_loopback(), "plaintext_listen must be a loopback address, got {address}");
-        }
+        config.check_plaintext_listener()?;
         let deployment: Deployment = tpir_files::load_toml(&config.deployment_file)?;
         let root = Arc::new(RootState::new(&deployment)?);
         let certificates = Arc::new(Certificates::load(config, &deployment, root.revocations.clone())?);

@@ -17,7 +17,7 @@ use crate::file_names::{
     CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE,
     RELAY_KEY_DIRECTORY, SIGNING_KEY,
 };
-use crate::files::{FileMode, read_certificates_pem, read_text, update_text};
+use crate::files::{FileMode, ProgressMarker, read_certificates_pem, read_text, update_text};
 use crate::local::Process;
 use crate::{CertificateOptions, Role, RoleConfig, renew_certificate};
 
@@ -48,9 +48,21 @@ impl Change {
 pub(super) struct Directories {
     pub key_directory: PathBuf,
     pub nodes_directory: PathBuf,
+    /// The previous run wrote files, but did not report what the user must do.
+    pub was_interrupted: bool,
 }
 
 impl Directories {
+    pub fn new(key_directory: PathBuf, nodes_directory: PathBuf) -> Self {
+        let was_interrupted = ProgressMarker::new(&nodes_directory).exists();
+        Self { key_directory, nodes_directory, was_interrupted }
+    }
+
+    /// Until [`Self::update_nodes`] returns, the run counts as interrupted.
+    pub fn begin_update(&self) -> Result<()> {
+        ProgressMarker::new(&self.nodes_directory).create()
+    }
+
     /// Fails if an update would discard an edit, or take a node to another deployment or an older root document.
     /// `deployment` is `None` if it is yet to be created.
     pub fn check_nodes(&self, plans: &[NodePlan], deployment: Option<&Deployment>) -> Result<()> {
@@ -80,6 +92,12 @@ impl Directories {
                     "the deployment file has root document {serial}, but {} already has {present_serial}",
                     directory.display()
                 );
+                // No command removes the relays' CA, and adding it raises no serial.
+                ensure!(
+                    present.relay_ca_certificate_pem.is_none() || deployment.relay_ca_certificate_pem.is_some(),
+                    "the deployment file is older than that of {}: it lacks `relay_ca_certificate_pem`",
+                    directory.display()
+                );
             }
         }
         Ok(())
@@ -92,6 +110,7 @@ impl Directories {
         operator: Option<OperatorId>,
         mut next_steps: Vec<String>,
     ) -> Result<Outcome> {
+        self.begin_update()?;
         let mut nodes = Vec::new();
         for plan in plans {
             let directory = self.nodes_directory.join(&plan.name);
@@ -104,6 +123,7 @@ impl Directories {
                 next_steps.push(format!("The file does not list {}. Stop that node, and delete it.", path.display()));
             }
         }
+        ProgressMarker::new(&self.nodes_directory).remove()?;
         Ok(Outcome { nodes_directory: self.nodes_directory, nodes, next_steps })
     }
 
@@ -133,7 +153,7 @@ impl Directories {
         }
         let settings = toml::to_string(&plan.config)?;
         has_new_settings |= update_file(NODE_CONFIG, &(format_header(&settings) + &settings), FileMode::Public)?;
-        Ok(match (is_new, has_new_settings, has_new_certificate) {
+        Ok(match (is_new, has_new_settings || self.was_interrupted, has_new_certificate) {
             (true, _, _) => Change::Created,
             (_, true, _) => Change::Settings,
             (_, _, true) => Change::Certificates,

@@ -45,7 +45,7 @@ impl NodeTable {
         self.take_optional(key)?.with_context(|| format!("`{key}` is missing"))
     }
 
-    fn take_optional<T: DeserializeOwned>(&mut self, key: &str) -> Result<Option<T>> {
+    pub fn take_optional<T: DeserializeOwned>(&mut self, key: &str) -> Result<Option<T>> {
         self.0.remove(key).map(Value::try_into).transpose().with_context(|| format!("`{key}` is invalid"))
     }
 
@@ -83,6 +83,7 @@ impl NodeTable {
         let mut table = Table::try_from(options.into_config(node)?)?;
         merge_tables(&mut table, self.0);
         let config = RoleConfig::from_table(role, table)?;
+        config.get_node_config().check_plaintext_listener()?;
         let lacks_public_certificate = needs_public_certificate && config.get_node_config().public_identity.is_none();
         Ok(NodePlan { name, role, host, config, public_certificate, lacks_public_certificate })
     }

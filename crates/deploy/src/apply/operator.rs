@@ -18,7 +18,7 @@ use crate::addresses::{
     check_separate_hosts, list_operator_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address,
 };
 use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, DESCRIPTOR};
-use crate::files::{FileMode, read_certificates_pem, update_text};
+use crate::files::{FileMode, ProgressMarker, read_certificates_pem, update_toml};
 use crate::{OperatorOptions, RoleConfig, RoleOptions, create_operator};
 
 #[derive(Deserialize)]
@@ -59,8 +59,7 @@ impl ResolvePaths for OperatorFile {
 pub fn apply_operator_file(path: &Path) -> Result<Outcome> {
     let file: OperatorFile = tpir_files::load_settings(path)?;
     let (id, deployment_file) = (file.id, file.deployment_file.clone());
-    let directories =
-        Directories { key_directory: file.key_directory.clone(), nodes_directory: file.nodes_directory.clone() };
+    let directories = Directories::new(file.key_directory.clone(), file.nodes_directory.clone());
     let deployment = deployment_file.exists().then(|| load_deployment(&deployment_file)).transpose()?;
     let (options, plans) = plan_operator(file, path.parent().unwrap_or(Path::new("")), deployment.as_ref())
         .with_context(|| format!("cannot apply {}", path.display()))?;
@@ -168,12 +167,14 @@ fn update_descriptor(key_directory: &Path, options: OperatorOptions) -> Result<O
     }
     let (descriptor, path) =
         (options.into_descriptor(read_certificates_pem(&ca_path)?)?, key_directory.join(DESCRIPTOR));
-    let former_id = tpir_files::load_toml::<OperatorDescriptor>(&path)?.id;
+    let former = path.exists().then(|| tpir_files::load_toml::<OperatorDescriptor>(&path)).transpose()?;
+    let former_id = former.map_or(descriptor.id, |former| former.id);
     ensure!(
         former_id == descriptor.id,
         "the keys in {} are those of operator {former_id}; another id needs another key directory",
         key_directory.display()
     );
-    update_text(&path, &toml::to_string(&descriptor)?, FileMode::Public)?;
+    update_toml(&path, &descriptor, FileMode::Public)?;
+    ProgressMarker::new(key_directory).remove()?;
     Ok(descriptor)
 }

@@ -1,5 +1,6 @@
 //! The owner's file.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -16,9 +17,11 @@ use super::{Outcome, get_default_key_directory, get_default_nodes_directory, rem
 use crate::addresses::{
     check_separate_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address, parse_url_host,
 };
-use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, ROOT_KEY};
+use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, NODE_CONFIG, ROOT_KEY};
+use crate::files::ProgressMarker;
 use crate::owner::{check_operator_ids, set_publishers, validate_deployment};
-use crate::{RelaySettings, RoleOptions, RootSigner, create_owner, set_relay_urls, update_deployment};
+use crate::root::write_derived_files;
+use crate::{RelaySettings, RoleOptions, RootSigner, create_owner, load_descriptor, set_relay_urls, update_deployment};
 
 /// Fewer replicas stop edits as soon as one of them is down.
 const MIN_PUBLISHER_COUNT: usize = 3;
@@ -48,6 +51,7 @@ struct OwnerPlan {
     relay_urls: Vec<String>,
     /// In the order of their ids.
     operators: Vec<OperatorDescriptor>,
+    /// The publishers, and then the relays.
     nodes: Vec<NodePlan>,
 }
 
@@ -63,8 +67,7 @@ impl ResolvePaths for OwnerFile {
 /// an outdated file never reinstates an operator unnoticed. A mistake in the file changes nothing.
 pub fn apply_owner_file(path: &Path, root_key_file: Option<&Path>) -> Result<Outcome> {
     let file: OwnerFile = tpir_files::load_settings(path)?;
-    let directories =
-        Directories { key_directory: file.key_directory.clone(), nodes_directory: file.nodes_directory.clone() };
+    let directories = Directories::new(file.key_directory.clone(), file.nodes_directory.clone());
     let plan = plan_owner(file, path.parent().unwrap_or(Path::new("")))
         .with_context(|| format!("cannot apply {}", path.display()))?;
     let deployment_file = directories.key_directory.join(DEPLOYMENT);
@@ -72,18 +75,39 @@ pub fn apply_owner_file(path: &Path, root_key_file: Option<&Path>) -> Result<Out
     directories.check_nodes(&plan.nodes, former.as_ref())?;
 
     let key_directory = &directories.key_directory;
-    let mut next_steps = match &former {
-        Some(former) => update_keys(key_directory, &plan, former, root_key_file)?,
-        None => {
-            create_owner(key_directory, plan.publishers.clone(), plan.operators.clone())?;
-            vec![format!("Move {} offline.", key_directory.join(ROOT_KEY).display())]
-        }
-    };
+    let is_first_run = !directories.nodes_directory.exists();
+    match &former {
+        Some(former) => update_keys(&directories, &plan, former, root_key_file)?,
+        None => create_owner(key_directory, plan.publishers.clone(), plan.operators.clone())?,
+    }
+    directories.begin_update()?;
+    ProgressMarker::new(key_directory).remove()?;
     if former.as_ref().map_or(&[][..], |former| &former.relay_urls) != plan.relay_urls {
         set_relay_urls(key_directory, &plan.relay_urls)?;
     }
     let deployment: Deployment = tpir_files::load_toml(&deployment_file)?;
-    if former.as_ref() != Some(&deployment) {
+    let document = deployment.verify_root()?;
+    let has_new_client_config = write_derived_files(key_directory, &deployment, &document)?;
+
+    let (mut next_steps, root_key_path) = (Vec::new(), key_directory.join(ROOT_KEY));
+    if root_key_path.exists() {
+        next_steps.push(format!("Move {} offline.", root_key_path.display()));
+    }
+    let publish_step = format!("Run `tpir owner publish --keys {}`.", key_directory.display());
+    let changes = former.as_ref().map(|former| describe_operator_changes(&plan, former)).unwrap_or_default();
+    if !changes.is_empty() {
+        next_steps.push(format!("Signed root document {}: {changes}. {publish_step}", document.serial));
+    } else if directories.was_interrupted && document.serial > 1 {
+        next_steps
+            .push(format!("An interrupted run may have signed root document {}. {publish_step}", document.serial));
+    }
+    let runbook_step = "\"Change the publisher group\" in the runbook";
+    if former.as_ref().is_some_and(|former| former.publishers != plan.publishers) {
+        next_steps.push(format!("The publishers have changed. Follow {runbook_step}."));
+    } else if directories.was_interrupted {
+        next_steps.push(format!("If the interrupted run changed the publishers, follow {runbook_step}."));
+    }
+    if is_first_run || directories.was_interrupted || has_new_client_config || former.as_ref() != Some(&deployment) {
         next_steps.push(format!(
             "Send {} to the operators. Publish {} once the nodes run.",
             deployment_file.display(),
@@ -104,8 +128,8 @@ fn plan_owner(file: OwnerFile, base_directory: &Path) -> Result<OwnerPlan> {
     let publishers =
         plan_nodes("publishers", &file.publisher_defaults, file.publishers, |replica_index, mut table| {
             let address: String = table.take_required("address")?;
-            let (name, options) =
-                (format!("publisher-{replica_index}"), RoleOptions::Publisher { replica_index, data_directory: None });
+            let name = table.take_optional("name")?.unwrap_or_else(|| format!("publisher-{replica_index}"));
+            let options = RoleOptions::Publisher { replica_index, data_directory: None };
             Ok((table.into_plan(name, options, parse_advertised_address(&address)?, base_directory)?, address))
         })?;
     let relays = plan_nodes("relays", &file.relay_defaults, file.relays, |_, mut table| {
@@ -122,7 +146,7 @@ fn plan_owner(file: OwnerFile, base_directory: &Path) -> Result<OwnerPlan> {
     check_distinct_nodes(&nodes)?;
 
     let mut operators: Vec<OperatorDescriptor> =
-        file.descriptors.iter().map(|path| tpir_files::load_toml(path)).collect::<Result<_, _>>()?;
+        file.descriptors.iter().map(|path| load_descriptor(path)).collect::<Result<_>>()?;
     operators.sort_by_key(|operator| operator.id);
     check_operator_ids(&operators)?;
     let mut parties = list_operator_parties(operators.iter())?;
@@ -133,33 +157,78 @@ fn plan_owner(file: OwnerFile, base_directory: &Path) -> Result<OwnerPlan> {
     Ok(OwnerPlan { publishers, relay_urls: remove_duplicates(relay_urls), operators, nodes })
 }
 
-/// Changes the operators and the publishers of `former` to those of `plan`, and returns the user's next steps.
+/// Changes the operators and the publishers of `former` to those of `plan`.
 fn update_keys(
-    key_directory: &Path,
+    directories: &Directories,
     plan: &OwnerPlan,
     former: &Deployment,
     root_key_file: Option<&Path>,
-) -> Result<Vec<String>> {
+) -> Result<()> {
     validate_deployment(&Deployment {
         publishers: plan.publishers.clone(),
         relay_urls: plan.relay_urls.clone(),
         operators: plan.operators.clone(),
         ..former.clone()
     })?;
+    check_remaining_publishers(&directories.nodes_directory, plan, &former.publishers)?;
+    let (key_directory, changes) = (&directories.key_directory, describe_operator_changes(plan, former));
+    ensure!(changes.is_empty() || root_key_file.is_some(), "{changes}; if that is intended, sign it with --root-key");
+    let signer = (!changes.is_empty()).then(|| RootSigner::open(key_directory, root_key_file)).transpose()?;
+    directories.begin_update()?;
+    if let Some(signer) = signer {
+        update_deployment(signer, plan.operators.clone())?;
+    }
+    if plan.publishers != former.publishers {
+        set_publishers(key_directory, plan.publishers.clone())?;
+    }
+    Ok(())
+}
+
+/// Returns an empty string if `plan` has the operators of `former`.
+fn describe_operator_changes(plan: &OwnerPlan, former: &Deployment) -> String {
     let changes = plan.operators.iter().zip(&former.operators).filter(|(new, old)| new != old).map(|(new, old)| {
         let kind = if new.ca_certificate_pem == old.ca_certificate_pem { "a new descriptor" } else { "other keys" };
         format!("operator {} has {kind}", new.id)
     });
-    let (changes, mut next_steps) = (Vec::from_iter(changes).join(", "), Vec::new());
-    if !changes.is_empty() {
-        ensure!(root_key_file.is_some(), "{changes}; if that is intended, sign it with --root-key");
-        let serial = update_deployment(RootSigner::open(key_directory, root_key_file)?, plan.operators.clone())?;
-        let keys = key_directory.display();
-        next_steps.push(format!("Signed root document {serial}: {changes}. Run `tpir owner publish --keys {keys}`."));
+    Vec::from_iter(changes).join(", ")
+}
+
+/// Fails if a publisher that keeps its address gets another directory, whose name also locates its state on its host, or
+/// another index in a group of the same size, whose Raft state is kept.
+fn check_remaining_publishers(nodes_directory: &Path, plan: &OwnerPlan, former_addresses: &[String]) -> Result<()> {
+    if plan.publishers == former_addresses {
+        return Ok(());
     }
-    if plan.publishers != former.publishers {
-        set_publishers(key_directory, plan.publishers.clone())?;
-        next_steps.push("The publishers have changed. Follow \"Change the publisher group\" in the runbook.".into());
+    for (index, (address, node)) in plan.publishers.iter().zip(&plan.nodes).enumerate() {
+        let Some(former_index) = former_addresses.iter().position(|former| former == address) else { continue };
+        ensure!(
+            index == former_index || plan.publishers.len() != former_addresses.len(),
+            "the index of {address} in `publishers` would change from {former_index} to {index}; restore the order"
+        );
+        if let Some(former_name) = find_publisher_name(nodes_directory, former_addresses, former_index) {
+            ensure!(
+                former_name == node.name,
+                "the directory of {address} would change from {former_name} to {}; set `name = {former_name:?}` in its entry",
+                node.name
+            );
+        }
     }
-    Ok(next_steps)
+    Ok(())
+}
+
+/// Returns the name of the node directory that was generated for replica `replica_index` of the group `addresses`.
+fn find_publisher_name(nodes_directory: &Path, addresses: &[String], replica_index: usize) -> Option<String> {
+    let is_replica = |directory: &Path| {
+        let config = tpir_files::load_toml::<tpir_publisher::Config>(&directory.join(NODE_CONFIG));
+        config.is_ok_and(|config| config.replica_index == replica_index)
+            && tpir_files::load_toml::<Deployment>(&directory.join(DEPLOYMENT))
+                .is_ok_and(|file| file.publishers == addresses)
+    };
+    fs::read_dir(nodes_directory)
+        .ok()?
+        .flatten()
+        .find(|entry| is_replica(&entry.path()))?
+        .file_name()
+        .into_string()
+        .ok()
 }
