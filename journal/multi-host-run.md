@@ -102,3 +102,21 @@ round trip alone takes that long.
 
 The first rehearsals used addresses of 198.18.0.0/15, which a relay treats as public. At higher rates its limit on one client's connections then
 sent the generators to the direct path. The hosts of the real run must have private addresses too; `client_limit_refusals` in the detailed report shows it if not.
+
+### After the relay's tuning
+
+The same cores and size, with the relay of 31a24c11 and bulk pacing, at 300 lookups a second. Other work shared the host. No answer was wrong, and in the table none
+timed out. Two more runs, of `relays-dead` and `pauses-with-relays`, coincided with a load on every core. There 12% and 20% of the lookups timed out.
+
+| Scenario | Result | Verdict |
+|---|---|---|
+| `operators-down`; `relay-dies` | p99 190 and 215 ms in the worst window | Met |
+| `pauses`, twice | p99 230 and 215 ms, but 270 in the worst window | Missed |
+| `pauses-with-relays`, twice | 350 and 650 ms in the worst window, without the paused relays' share; 0 and 7 refusals | Missed |
+| `relays-dead`, twice | Once the direct path served everything. Once it collapsed, with 3,019 refusals, of which 1,902 came over 5 s after the relays had started again | Missed; inconclusive |
+| `surge` | All 890 lookups a second were answered, and it was normal 2 s later. The generators saturated before any server shed | Inconclusive |
+| `silent-hosts` | Worst second 155 ms, until a load on every core began after the event | Inconclusive |
+| `growth` | 455 refusals, and the worst window was in the relayout, whose build shares the operators' cores here | Missed |
+
+The last second of several runs was their worst, because the rehearsal started its collecting processes then. It now waits 3 s. That spoiled
+the first runs of `pauses` and `relays-dead`.

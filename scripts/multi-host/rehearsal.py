@@ -25,6 +25,7 @@ PROGRAM_DIRECTORY = Path(__file__).resolve().parent
 ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", '"$@"; exit $?', "bash"]
 # Every host starts an interpreter twice before the load, on the same few cores.
 LEAD_SECONDS = 15
+DRAIN_SECONDS = 3
 
 
 @dataclass(frozen=True)
@@ -123,8 +124,8 @@ class Rehearsal:
             run_commands(*(f"ip link set port{host.index} master switch" for host in hosts))
             if scenario.host_fault == "power-loss":
                 self.run_step(["start"], hosts)
-        # Each collecting process polls, which would take CPU time from the load.
-        sleep_until(start_at + timeline.end)
+        # The collecting processes would take CPU time from the last lookups.
+        sleep_until(start_at + timeline.end + DRAIN_SECONDS)
         self.run_step(["collect"], must_succeed=False)
 
     def cut_power(self, hosts: list[Host]) -> None:
