@@ -165,3 +165,19 @@ fn helm_renders_pods_that_serve_drain_and_restart_on_their_volumes() {
     }
     assert_eq!(Vec::from_iter(pods.iter().map(Pod::read_immutable_files)), expected_files);
 }
+
+#[test]
+#[ignore = "needs helm on PATH; scripts/test runs it"]
+fn helm_refuses_values_that_it_would_ignore_or_that_kubernetes_rejects() {
+    for (name, setting, expected_message) in [
+        ("scan", "data.sizee=900Gi", "nodes.scan.data has the unknown key sizee"),
+        ("scan", "replicas=3", "valid only for a relay"),
+        ("Scan_A", "metricsPort=9700", "must consist of lowercase letters"),
+    ] {
+        let values = format!("image=tpir,nodes.{name}.role=scan,nodes.{name}.port=443,nodes.{name}.{setting}");
+        let mut helm = Command::new("helm");
+        let output =
+            helm.args(["template", "--set", &values]).arg(get_repository_path("deploy/helm/tpir")).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected_message), "{output:?}");
+    }
+}

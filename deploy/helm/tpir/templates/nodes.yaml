@@ -7,6 +7,19 @@
 {{- range $key, $_ := omit $overrides "role" "port" }}
 {{- if not (hasKey $.Values.defaults $key) }}{{ fail (printf "nodes.%s has the unknown key %s" $name $key) }}{{ end }}
 {{- end }}
+{{- range $section := list "data" "state" "service" }}
+{{- range $key, $_ := get $node $section }}
+{{- if not (has $key (ternary (list "type" "annotations") (list "size" "storageClassName") (eq $section "service"))) }}
+{{- fail (printf "nodes.%s.%s has the unknown key %s" $name $section $key) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- if and (hasKey $overrides "replicas") (ne $node.role "relay") }}
+{{- fail (printf "nodes.%s.replicas is valid only for a relay; give each other replica its own entry" $name) }}
+{{- end }}
+{{- if not (regexMatch "^[a-z0-9]([-a-z0-9]*[a-z0-9])?$" $name) }}
+{{- fail (printf "the node name %s must consist of lowercase letters, digits and inner hyphens" $name) }}
+{{- end }}
 {{- $_ := required (printf "nodes.%s.port is required" $name) $node.port }}
 {{- $isRelay := eq $node.role "relay" }}
 {{- $_ := set $node "isDurable" (has $node.role (list "publisher" "mirror")) }}
