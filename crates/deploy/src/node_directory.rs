@@ -6,11 +6,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tpir_protocol::browser_url::parse_host;
+use tpir_protocol::browser_url::{is_loopback_url, parse_host};
 use tpir_protocol::deployment::Deployment;
 use tpir_server_runtime::NodeConfig;
 use tpir_transport::IdentityFiles;
 
+use crate::addresses::parse_advertised_address;
+use crate::apply::public_certificate::PublicCertificate;
 use crate::authority::IssuedIdentity;
 use crate::file_names::{
     CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PREVIOUS_CERTIFICATE, RELAY_KEY_DIRECTORY,
@@ -18,7 +20,7 @@ use crate::file_names::{
 };
 use crate::files::{FileMode, create_empty_directory, read_certificates_pem, read_text, write_text, write_toml};
 use crate::keys::{load_expected_authority, write_identity};
-use crate::{CertificateOptions, Role, RoleOptions};
+use crate::{CertificateOptions, Role, RoleConfig, RoleOptions};
 
 pub struct NodeOptions {
     pub role: RoleOptions,
@@ -28,6 +30,10 @@ pub struct NodeOptions {
     pub listen: SocketAddr,
     pub metrics_listen: Option<SocketAddr>,
     pub plaintext_listen: Option<SocketAddr>,
+    /// The certificate from a public CA, which is checked and copied.
+    pub public_certificate: Option<IdentityFiles>,
+    /// Whether browsers connect to a scan server's TLS listener if its operator has browser URLs.
+    pub needs_public_certificate: bool,
 }
 
 /// Creates `directory`, which must be absent or empty. Does not create the node's data directory.
@@ -58,21 +64,51 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
         let replica_count = deployment.publishers.len();
         ensure!(replica_index < replica_count, "replica index {replica_index} must be below {replica_count}");
     }
+    let public_certificate = options.public_certificate.as_ref().map(PublicCertificate::load).transpose()?;
     let config = options.role.into_config(NodeConfig {
         metrics_listen: options.metrics_listen,
         plaintext_listen: options.plaintext_listen,
+        public_identity: public_certificate.as_ref().map(|_| PublicCertificate::get_copy_paths()),
         ..create_node_config(options.listen)
     })?;
+    let ca_certificate_pem = read_certificates_pem(&options.certificate.key_directory.join(CA_CERTIFICATE))?;
+    if let (RoleConfig::Scan(config), true) = (&config, options.needs_public_certificate) {
+        let operators =
+            deployment.operators.iter().filter(|operator| operator.ca_certificate_pem == ca_certificate_pem);
+        let urls = operators.flat_map(|operator| &operator.browser_urls);
+        let address = config.scan.public_address.as_deref().context("the scan server advertises no address")?;
+        check_scan_certificate(public_certificate.as_ref(), address, urls)?;
+    }
 
     create_empty_directory(directory)?;
+    if let Some(certificate) = public_certificate {
+        certificate.update_copies(directory)?;
+    }
     write_identity(directory, &identity)?;
     if let Some(signing_key) = signing_key {
         write_text(&directory.join(SIGNING_KEY), &signing_key, FileMode::Secret)?;
     }
-    let ca_certificate_pem = read_certificates_pem(&options.certificate.key_directory.join(CA_CERTIFICATE))?;
     write_text(&directory.join(CA_CERTIFICATE), &ca_certificate_pem, FileMode::Public)?;
     write_toml(&directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
     write_toml(&directory.join(NODE_CONFIG), &config, FileMode::Public)
+}
+
+/// Fails if a browser that reaches the scan server with `address` at one of `urls` would reject its certificate.
+fn check_scan_certificate<'a>(
+    certificate: Option<&PublicCertificate>,
+    address: &str,
+    urls: impl Iterator<Item = &'a String>,
+) -> Result<()> {
+    // The loopback URLs of a local cluster have no public certificate.
+    let url_hosts = Vec::from_iter(urls.filter(|url| !is_loopback_url(url)).filter_map(|url| parse_host(url)));
+    let Some(first_host) = url_hosts.first() else { return Ok(()) };
+    let certificate = certificate.with_context(|| {
+        format!(
+            "browsers that reach this scan server at {first_host} need a public certificate. Pass --public-certificate and \
+             --public-certificate-key, or --no-public-certificate if no browser connects to its TLS listener"
+        )
+    })?;
+    certificate.check_hosts("this scan server", &parse_advertised_address(address)?.0, &url_hosts)
 }
 
 /// Returns the `[node]` table that names the files of a node directory.

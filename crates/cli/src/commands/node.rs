@@ -13,12 +13,13 @@ use tpir_deploy::{
 use tpir_device::DeviceName;
 use tpir_kernel::Kernel;
 use tpir_protocol::feed::Shard;
+use tpir_transport::IdentityFiles;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Write a directory with one node's configuration and certificate, to be copied to its host.
     #[command(subcommand)]
-    Create(CreateArguments),
+    Create(Box<CreateArguments>),
     /// Create an empty data directory for a new node or a replaced disk. The node copies the table when it starts.
     Init {
         /// publisher or mirror.
@@ -99,6 +100,15 @@ pub struct NodeArguments {
     /// The plaintext listener for /metrics, /healthz and /readyz.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
+    /// A certificate chain from a public CA, for browsers. A scan server needs one if its operator has browser URLs.
+    #[arg(long = "public-certificate", value_name = "FILE", requires = "public_key_file")]
+    public_certificate_file: Option<PathBuf>,
+    /// The private key of --public-certificate.
+    #[arg(long = "public-certificate-key", value_name = "FILE", requires = "public_certificate_file")]
+    public_key_file: Option<PathBuf>,
+    /// No browser connects to the TLS listener, or you will set `node.public_identity` yourself.
+    #[arg(long = "no-public-certificate", conflicts_with = "public_certificate_file")]
+    omits_public_certificate: bool,
 }
 
 #[derive(clap::Args)]
@@ -134,7 +144,7 @@ impl IdentityArguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
-        Arguments::Create(arguments) => create_node(arguments)?,
+        Arguments::Create(arguments) => create_node(*arguments)?,
         Arguments::Init { role, config } => RoleConfig::load(role, &config)?.initialize_data_directory()?,
         Arguments::Renew(identity) => {
             let (directory, certificate) = identity.into_parts();
@@ -162,6 +172,7 @@ fn create_node(arguments: CreateArguments) -> Result<()> {
         ),
     };
     let (directory, certificate) = node.identity.into_parts();
+    let public_files = node.public_certificate_file.zip(node.public_key_file);
     let options = NodeOptions {
         role,
         certificate,
@@ -169,6 +180,9 @@ fn create_node(arguments: CreateArguments) -> Result<()> {
         listen: node.listen,
         metrics_listen: node.metrics_listen,
         plaintext_listen: None,
+        public_certificate: public_files
+            .map(|(certificate_file, key_file)| IdentityFiles { certificate_file, key_file }),
+        needs_public_certificate: !node.omits_public_certificate,
     };
     create_node_directory(&directory, options)
 }

@@ -272,6 +272,31 @@ fn a_remaining_publisher_keeps_its_directory() {
 }
 
 #[test]
+fn node_create_requires_a_public_certificate_behind_a_browser_url() {
+    let fixture = apply_examples();
+    let command = "node create scan --keys 1/keys --deployment 1/deployment.toml --listen 0.0.0.0:443 \
+                   --advertise scan-c.operator-1.example:443";
+    let format_command = |id: u8| {
+        format!("{command} --dir new --public-certificate {id}/fullchain.pem --public-certificate-key {id}/privkey.pem")
+    };
+    fixture.assert_usage_error(&format!("{command} --dir new"), "need a public certificate");
+    fixture.assert_usage_error(&format_command(2), "is not valid for scan-a.operator-1.example or");
+    fixture.run_command(&format_command(1));
+    assert_eq!(fixture.read_file("new/public.crt"), fixture.read_file("1/fullchain.pem"));
+    assert!(fixture.read_file("new/config.toml").contains("public.key"));
+    fixture.run_command(&format!("{command} --dir proxied --no-public-certificate"));
+    assert!(!fixture.read_file("proxied/config.toml").contains("public_identity"));
+}
+
+#[test]
+fn an_unused_copy_of_a_public_certificates_key_is_reported() {
+    let fixture = apply_examples();
+    replace_in_file(&fixture, "1/operator.toml", "public_certificate =", "needs_public_certificate = false #");
+    let stderr = String::from_utf8(fixture.assert_exit_code("operator apply 1/operator.toml", 0).stderr).unwrap();
+    assert!(stderr.contains("scan-a/public.key is no longer used"), "{stderr}");
+}
+
+#[test]
 fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
     let fixture = apply_examples();
     write_certificate(&fixture, "1/expired", "*.operator-1.example", 2020);

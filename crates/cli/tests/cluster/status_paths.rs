@@ -62,7 +62,7 @@ fn status_fails_only_when_some_kind_of_reader_has_no_path() {
 
     fixture.stop_processes(Signal::KILL, |process| process.role == Role::Relay);
     let report = run_status(&fixture, &config, 0);
-    assert!(report["relays"][0]["faults"]["down"].is_string(), "{report}");
+    assert!(!report["relays"][0]["faults"]["down"].as_str().unwrap().contains("direct_fallback"), "{report}");
     let report = run_status(&fixture, &ClientConfig { direct_fallback: Some(false), ..config }, 3);
     assert!(report["lookup_refusal"].as_str().unwrap().contains("direct_fallback"), "{report}");
 }

@@ -14,8 +14,8 @@ use super::Outcome;
 use super::node::NodePlan;
 use super::public_certificate::is_valid_for_host;
 use crate::file_names::{
-    CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE,
-    RELAY_KEY_DIRECTORY, SIGNING_KEY,
+    CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PUBLIC_KEY_FILE, RELAY_KEY_DIRECTORY,
+    SIGNING_KEY,
 };
 use crate::files::{FileMode, ProgressMarker, read_certificates_pem, read_text, update_text};
 use crate::local::Process;
@@ -117,6 +117,13 @@ impl Directories {
             let change = self.update_node(&directory, plan, deployment)?;
             nodes.push((Process { name: plan.name.clone(), role: plan.role, operator, directory }, change));
         }
+        for plan in plans.iter().filter(|plan| plan.config.get_node_config().public_identity.is_none()) {
+            // The user may have put the key there, so it is not deleted.
+            let path = self.nodes_directory.join(&plan.name).join(PUBLIC_KEY_FILE);
+            if path.exists() {
+                next_steps.push(format!("{} is no longer used. Delete it, also on the node's host.", path.display()));
+            }
+        }
         for entry in fs::read_dir(&self.nodes_directory)? {
             let path = entry?.path();
             if path.join(NODE_CONFIG).exists() && nodes.iter().all(|(process, _)| process.directory != path) {
@@ -148,8 +155,7 @@ impl Directories {
             renew_certificate(directory, &CertificateOptions { key_directory, host_names, validity_days })?;
         }
         if let Some(certificate) = &plan.public_certificate {
-            has_new_certificate |= update_file(PUBLIC_KEY_FILE, &certificate.key_pem, FileMode::Secret)?;
-            has_new_certificate |= update_file(PUBLIC_CERTIFICATE, &certificate.chain_pem, FileMode::Public)?;
+            has_new_certificate |= certificate.update_copies(directory)?;
         }
         let settings = toml::to_string(&plan.config)?;
         has_new_settings |= update_file(NODE_CONFIG, &(format_header(&settings) + &settings), FileMode::Public)?;

@@ -4,7 +4,7 @@ mod directory;
 mod node;
 mod operator;
 mod owner;
-mod public_certificate;
+pub(crate) mod public_certificate;
 
 use std::path::PathBuf;
 

@@ -11,7 +11,6 @@ use tpir_transport::IdentityFiles;
 
 use super::public_certificate::PublicCertificate;
 use crate::addresses::is_loopback_host;
-use crate::file_names::{PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE};
 use crate::node_directory::create_node_config;
 use crate::{Role, RoleConfig, RoleOptions};
 
@@ -77,8 +76,7 @@ impl NodeTable {
                 !self.has_setting("node.public_identity"),
                 "set either `public_certificate` or `node.public_identity`"
             );
-            node.public_identity =
-                Some(IdentityFiles { certificate_file: PUBLIC_CERTIFICATE.into(), key_file: PUBLIC_KEY_FILE.into() });
+            node.public_identity = Some(PublicCertificate::get_copy_paths());
         }
         let mut table = Table::try_from(options.into_config(node)?)?;
         merge_tables(&mut table, self.0);

@@ -1,5 +1,7 @@
 //! The certificates that nodes present to browsers.
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -9,11 +11,12 @@ use tpir_transport::{Identity, IdentityFiles};
 
 use super::node::NodePlan;
 use crate::addresses::parse_url_host;
-use crate::files::{read_certificates_pem, read_text};
+use crate::file_names::{PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE};
+use crate::files::{FileMode, read_certificates_pem, read_text, update_text};
 
-pub(super) struct PublicCertificate {
-    pub chain_pem: String,
-    pub key_pem: String,
+pub(crate) struct PublicCertificate {
+    chain_pem: String,
+    key_pem: String,
     leaf: CertificateDer<'static>,
 }
 
@@ -27,6 +30,28 @@ impl PublicCertificate {
             key_pem: read_text(&files.key_file)?,
             leaf,
         })
+    }
+
+    /// Returns the paths of the copies, relative to a node directory.
+    pub fn get_copy_paths() -> IdentityFiles {
+        IdentityFiles { certificate_file: PUBLIC_CERTIFICATE.into(), key_file: PUBLIC_KEY_FILE.into() }
+    }
+
+    /// Returns whether a copy in `node_directory` had to be written.
+    pub fn update_copies(&self, node_directory: &Path) -> Result<bool> {
+        let has_new_key = update_text(&node_directory.join(PUBLIC_KEY_FILE), &self.key_pem, FileMode::Secret)?;
+        Ok(update_text(&node_directory.join(PUBLIC_CERTIFICATE), &self.chain_pem, FileMode::Public)? || has_new_key)
+    }
+
+    /// Fails unless it is valid for `node_host` if that is one of `url_hosts`, or otherwise for any of them.
+    pub fn check_hosts(&self, node_name: &str, node_host: &String, url_hosts: &[String]) -> Result<()> {
+        let expected_hosts = if url_hosts.contains(node_host) { std::slice::from_ref(node_host) } else { url_hosts };
+        ensure!(
+            expected_hosts.iter().any(|host| is_valid_for_host(&self.leaf, host)),
+            "the public certificate of {node_name} is not valid for {}",
+            expected_hosts.join(" or ")
+        );
+        Ok(())
     }
 }
 
@@ -54,13 +79,9 @@ pub(super) fn check_public_certificates(plans: &[NodePlan], urls: &[String]) -> 
              `public_certificate`, or `needs_public_certificate = false` if no browser connects to its TLS listener",
             plan.name
         );
-        let expected_hosts = if hosts.contains(&plan.host) { std::slice::from_ref(&plan.host) } else { &hosts };
-        ensure!(
-            expected_hosts.iter().any(|host| may_serve(plan, host)),
-            "the public certificate of {} is not valid for {}",
-            plan.name,
-            expected_hosts.join(" or ")
-        );
+        if let Some(certificate) = &plan.public_certificate {
+            certificate.check_hosts(&plan.name, &plan.host, &hosts)?;
+        }
     }
     for host in &hosts {
         ensure!(plans.iter().any(|plan| may_serve(plan, host)), "no public certificate is valid for {host}");

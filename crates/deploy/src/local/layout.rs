@@ -142,6 +142,8 @@ fn plan_nodes(
             listen: allocate_address(options.host),
             metrics_listen: Some(allocate_address(loopback)),
             plaintext_listen: serves_browsers.then(|| allocate_address(loopback)),
+            public_certificate: None,
+            needs_public_certificate: false,
         };
         nodes.push((process, node_options));
     };

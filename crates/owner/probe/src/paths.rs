@@ -8,7 +8,9 @@ use futures::TryFutureExt;
 use futures::future::{join, join_all};
 use http::Request;
 use tokio::time::timeout;
-use tpir_client::{ClientConfig, ClientError, ClientFactory, ClientOptions, EndpointPolicy, Transport};
+use tpir_client::{
+    ClientConfig, ClientError, ClientFactory, ClientOptions, EndpointPolicy, Refusal, RefusalReason, Transport,
+};
 use tpir_protocol::lookup::RELEASE_PATH;
 use tpir_transport::browser::RelayTls;
 
@@ -70,7 +72,13 @@ impl Probe {
                 (report.endpoint.version, report.endpoint.release) = (Some(version), release);
                 report.endpoint.record_latency(latency);
             }
-            Err(error) => report.endpoint.add_fault(Fault::Down, error),
+            Err(error) => match error.downcast_ref() {
+                // The refusal's own text names `direct_fallback`, which only this check has set.
+                Some(Refusal { reason: RefusalReason::RelaysFailed(cause), .. }) => {
+                    report.endpoint.add_fault(Fault::Down, format_args!("a lookup failed because {cause}"));
+                }
+                _ => report.endpoint.add_fault(Fault::Down, error),
+            },
         }
         if let Some(error) = browser_result.err().filter(|_| serves_native_clients) {
             report.endpoint.add_fault(Fault::Failing, error.context("a browser's lookup failed"));
