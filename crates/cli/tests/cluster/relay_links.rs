@@ -278,6 +278,23 @@ fn forged_manifests_do_not_displace_the_only_version_that_all_honest_operators_s
 }
 
 #[test]
+fn silent_operators_without_credit_are_reported_as_failed_so_that_readers_go_direct() {
+    let cluster = ProxiedCluster::start(&[5, 6, 7]);
+    let (encoder, mut serials) = (cluster.create_query_encoder(), 0..);
+    let mut send_query = || {
+        cluster.runtime.block_on(cluster.send_query(encoder.encode_query(&[3, 4, 5, 6, 7], serials.next().unwrap())))
+    };
+    cluster.set_faults(&[5, 6, 7], Faults { credit: Some(0), ..Faults::default() });
+    wait_until("the relay is overloaded", || send_query() != QueryResult::Admitted);
+    for id in 5..=7 {
+        cluster.fixture.find_process(&format!("scan-{id}-r0-s0")).send_signal(Signal::STOP).unwrap();
+    }
+    // The relay closes a silent link after 6 s, which would have the same effect.
+    wait_until("the relay reports the operators as failed", || send_query() == QueryResult::Admitted);
+    assert!(!cluster.fixture.read_file("relay-0/node.log").contains("stopped sending heartbeats"));
+}
+
+#[test]
 fn a_backlog_at_three_operators_makes_the_relay_refuse_new_readers_and_one_at_two_does_not() {
     /// With the pause of `wait_until`, this many queries take several periods of the load controller.
     const CONSECUTIVE_QUERY_COUNT: usize = 50;

@@ -17,7 +17,7 @@ use crate::operators::Operators;
 /// An operator counts as overloaded from this backlog, at which its own controller starts to shed direct lookups.
 const OVERLOAD_PERCENT: u8 = 60;
 /// Outlasts the backlog after a failover, or after a pause of a host. The operators' credit bounds the queues meanwhile.
-const GRACE_PERIOD: Duration = Duration::from_secs(1);
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Each operator's backlog, in order of id. `None` for one that is down.
 type Backlogs = [Option<u8>; OPERATOR_COUNT];
@@ -52,7 +52,11 @@ impl Admission {
 
     /// Returns the largest backlog in the best quorum, and whether the relay sheds any lookups.
     pub fn describe_load(&self, now: Instant) -> (u8, bool) {
-        (self.backlog_percent.load(Relaxed), self.controller.lock().get_admitted_fraction(now) < 1.0)
+        (self.backlog_percent.load(Relaxed), self.is_shedding(now))
+    }
+
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        self.controller.lock().get_admitted_fraction(now) < 1.0
     }
 
     pub fn record_answer(&self, now: Instant) {

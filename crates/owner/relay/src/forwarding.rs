@@ -7,16 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, xor_bytes};
 use tpir_protocol::injected_faults::InjectedFaults;
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::relay::RelayedQuery;
-use tpir_protocol::relay_link::LinkRefusal;
+use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkRefusal};
 use tpir_protocol::sealing::PadNonce;
 use tpir_table::MatrixId;
 use tpir_transport::ClientId;
 
+use crate::admission::GRACE_PERIOD;
 use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
 use crate::operators::NoReplica;
 use crate::state::Relay;
@@ -104,10 +105,12 @@ pub(crate) async fn forward_query(
     client: Option<ClientId>,
     faults: &InjectedFaults,
 ) -> Result<CombinedAnswer, ForwardingFailure> {
-    let (started_at, (events, mut received_events)) = (Instant::now(), mpsc::unbounded_channel());
+    let (events, mut received_events) = mpsc::unbounded_channel();
     let members = Vec::from_iter(query.members.iter().map(|_| Member::default()));
     let mut forwarding = Forwarding { relay, query, client, faults, events, members, sum: Vec::new(), late_at: None };
-    for (index, link) in forwarding.choose_first_replicas(started_at)?.into_iter().enumerate() {
+    let links = forwarding.wait_for_first_replicas().await?;
+    let started_at = Instant::now();
+    for (index, link) in links.into_iter().enumerate() {
         relay.operators.get_operator(query.members[index].0).record_first_transmission();
         if !forwarding.transmit_query(index, link, started_at) {
             return Err(ForwardingFailure::from_operator(query.members[index].0, Some(Refusal::Overloaded)));
@@ -129,6 +132,25 @@ pub(crate) async fn forward_query(
 }
 
 impl Forwarding<'_> {
+    /// Until the relay sheds, a quorum without credit is working off a pause or a failover, and the query waits for it.
+    async fn wait_for_first_replicas(&self) -> Result<Vec<Arc<Link>>, ForwardingFailure> {
+        let (admission, deadline) = (&self.relay.admission, Instant::now() + GRACE_PERIOD);
+        loop {
+            let now = Instant::now();
+            match self.choose_first_replicas(now) {
+                Err(failure)
+                    if failure.is_overloaded
+                        && now < deadline
+                        && admission.lacks_quorum(failure.operators)
+                        && !admission.is_shedding(now.into_std()) =>
+                {
+                    sleep(HEARTBEAT_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
     fn choose_first_replicas(&self, now: Instant) -> Result<Vec<Arc<Link>>, ForwardingFailure> {
         let (mut links, mut failure) = (Vec::with_capacity(self.members.len()), ForwardingFailure::default());
         for (index, &(operator, _)) in self.query.members.iter().enumerate() {

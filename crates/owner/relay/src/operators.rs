@@ -48,7 +48,7 @@ pub(crate) struct Operator {
 /// Why an operator cannot take a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NoReplica {
-    /// No open link serves a version and holds the query's key.
+    /// No open link serves a version and holds the query's key, except silent ones without credit.
     Unavailable,
     /// Some do, but they have used their credit.
     Overloaded,
@@ -152,7 +152,10 @@ impl Operator {
             let (rank, state) = (rank_link(link)?, link.lock_state()?);
             let newest_version = state.get_newest_version().filter(|_| state.status.key_ids.contains(key_id))?;
             if !state.has_credit(context.share_count, client) {
-                failure = NoReplica::Overloaded;
+                // A silent replica may be cut off from this relay alone, and readers should then go direct.
+                if !state.is_silent() {
+                    failure = NoReplica::Overloaded;
+                }
                 return None;
             }
             let is_undesirable = state.status.is_draining || state.is_avoided(now);
