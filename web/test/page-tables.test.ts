@@ -19,6 +19,8 @@ const SPANNING_TABLE = `<table><caption>Daily doses</caption>
 <tr><td>60 mg<td>500 mg<td><a href="tel:111">Ask</a>
 </table>`;
 
+const FIXED_WIDTH_ROWS = `${"Paracetamol".padEnd(18)}${"120 mg".padEnd(16)}${"250 mg".padEnd(17)}1000 mg\n`.repeat(3);
+
 /** In each, "40 mg" belongs to the heading "Day 1", whether or not that is marked as one. */
 const SECOND_HEADING_RECORDS: TextRecord[] = [
   ...[
@@ -34,16 +36,20 @@ const SECOND_HEADING_RECORDS: TextRecord[] = [
 ];
 
 /** Scrolls the table in steps. Returns the cells that were readable while cut off, and those that never were readable. */
-async function listUnreadableCells(tab: RendererTab): Promise<unknown> {
+async function listUnreadableCells(tab: RendererTab, stepPx = 23): Promise<unknown> {
   return tab.reader.page.evaluate(`(async () => {
-    const region = document.querySelector(".table");
+    const region = document.querySelector(".table, .columns");
     const sign = getComputedStyle(region).direction === "rtl" ? -1 : 1;
-    const [cutCells, unseenCells] = [[], new Set(region.querySelectorAll("td, th"))];
-    for (let offset = 0; offset < region.scrollWidth - region.clientWidth + 23; offset += 23) {
+    const [cutCells, unseenCells] = [[], new Set(region.querySelectorAll("td, th, .cell:not(.gap)"))];
+    for (let offset = 0; offset < region.scrollWidth - region.clientWidth + ${stepPx}; offset += ${stepPx}) {
       region.scrollLeft = sign * offset;
       await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
-      for (const cell of region.querySelectorAll("td, th")) {
-        if (getComputedStyle(cell).filter !== "none") continue;
+      for (const cell of region.querySelectorAll("td, th, .cell:not(.gap)")) {
+        if (parseFloat(getComputedStyle(cell).filter.replace("blur(", "")) >= 4) continue;
+        const range = new Range();
+        range.selectNodeContents(cell);
+        const [textBox, box] = [range.getBoundingClientRect(), cell.getBoundingClientRect()];
+        if (textBox.left < box.left - 1 || textBox.right > box.right + 1) cutCells.push(cell);
         const { left, right, top, height } = cell.getBoundingClientRect();
         const isWhole = [left + 4, right - 4].every((x) => cell.contains(document.elementFromPoint(x, top + height / 2)));
         if (isWhole) unseenCells.delete(cell);
@@ -74,11 +80,56 @@ describe("a table that is wider than the screen", () => {
         { value: WIDE_TABLE, format: "markdown" },
         { value: WIDE_TABLE, format: "markdown", language: "ar" },
         { value: SPANNING_TABLE, format: "html" },
+        { value: FIXED_WIDTH_ROWS, format: "text" },
       ] as const) {
         await getTab().drawRecord(record, 320);
         assert.match(await getTab().reader.getText(".scroll-notice"), /Scroll sideways/);
         await getTab().reader.checkAppearance(`wide-table-${record.format}`);
         assert.deepEqual(await listUnreadableCells(getTab()), []);
+      }
+    });
+
+    test("keeps the columns of the rows beside a cell that spans them", async () => {
+      const value =
+        "<table><tr><th>Medicine<th>Children<th hidden>Id<th>Adults<tr><td rowspan=2>ASA<td>5 mg<td>50 mg<tr><td>60 mg<td>500 mg";
+      await getTab().drawRecord({ value: `${value}</table>`, format: "html" });
+      const offsets = await getTab().reader.page.$$eval("th:not([hidden]), tr:last-child td", (cells) =>
+        cells.map((cell) => cell.getBoundingClientRect().x),
+      );
+      assert.deepEqual(offsets.slice(3), offsets.slice(1, 3));
+    });
+
+    test("shows each cell whole at some step of the arrow keys", async () => {
+      const value = `|Medicine|Morning|Interaction|Afternoon|Overnight|\n|-|-|-|-|-|
+|Methylprednisolone|250 mg|Sulfamethoxazoletrimethoprims|1 g|2 g|\n|Hydrocortisone|5 mg|480 mg|3 g|4 g|`;
+      await getTab().drawRecord({ value, format: "markdown" }, 360);
+      assert.deepEqual(await listUnreadableCells(getTab(), 40), []);
+    });
+
+    test("blurs the word at which a cell that is wider than the screen is cut", async () => {
+      const sentence = "Adults and children over twelve years: take at most 4000 mg in one day";
+      const values = [
+        `<table><tr>${"<th>Weight10kg".repeat(9)}<tr><td colspan=9>${sentence}</table>`,
+        `<pre>${sentence}</pre>`,
+        `<pre><b>Limit</b> ${sentence}</pre>`,
+      ];
+      for (const value of values) {
+        await getTab().drawRecord({ value, format: "html" }, 350);
+        const [readableText, text] = (await getTab().reader.page.evaluate(`(() => {
+          const block = document.querySelector(".table, .columns");
+          const walker = document.createTreeWalker(block.querySelector("td, pre, .cell"), NodeFilter.SHOW_TEXT);
+          let [readableText, text] = ["", ""];
+          for (let node; (node = walker.nextNode()); text += node.data) {
+            if (getComputedStyle(node.parentElement).filter !== "none") continue;
+            const range = new Range();
+            range.selectNode(node);
+            const isWhole = range.getBoundingClientRect().right <= block.getBoundingClientRect().right;
+            readableText += isWhole ? node.data : "[cut]";
+          }
+          return [readableText, text];
+        })()`)) as [string, string];
+        assert.ok(text.endsWith(sentence), value);
+        assert.match(readableText, /^(?:Limit )?Adults and children [a-z: ]*$/, value);
       }
     });
 

@@ -43,6 +43,8 @@ const ALIGNED_TEXTS = [
 const AMBIGUOUS_TEXTS = [
   `Drug\t\tChildren\tAdults\nParacetamol\t250 mg\t\t1000 mg${NOTE}Aspirin\t\t\t\t1200 mg\n\nNotes:\n    - after meals`,
   "Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7",
+  "Drug    Child   Adult\nASA\t\t250 mg\t500 mg\nPCM\t\t120 mg\t900 mg",
+  "Drug    Child   Adult\nASA\n\t\t250 mg",
   "| Drug | Children | Adults |\n| ASA  | 200 mg   | 400 mg |\n\nAspirin\t\t4000 mg",
   `${TABLE}\n\nAspirin\t4000 mg`,
   "Drug\tAM\tPM\nRamipril\t5\nASA\t\t6",
@@ -166,6 +168,8 @@ describe("a text record", () => {
           (await getTab().reader.listTexts(".stack")).map((text) => text.replace("\n", "")),
           rows,
         );
+        const borderWidth = await getTab().reader.page.$eval(".stack", (stack) => stack.clientTop);
+        assert.ok(borderWidth >= 1, value);
         const boxes = await getTab().reader.page.$$eval(".stack .last", (cells) =>
           cells.map((cell) => cell.getBoundingClientRect().toJSON() as DOMRect),
         );

@@ -28,7 +28,9 @@ function listStartColumns(fields: string[]): number[] {
   });
 }
 
-export function selectTabLayout(lines: string[], isCode: boolean): TabLayout {
+/** `hasSpaceColumns` says whether a line without tabs has columns. Only the width of a tab would align others with it. */
+export function selectTabLayout(lines: string[], isCode: boolean, hasSpaceColumns: boolean): TabLayout {
+  if (hasSpaceColumns) return isCode ? "visible-stops" : "lines";
   if (!lines.some((line) => line.trim().includes("\t"))) return "stops";
   const rows = lines.filter((line) => line.trimEnd().includes("\t")).map((line) => line.replace("\n", "").split("\t"));
   const fitsAllRows = (describeRow: (fields: string[]) => unknown): boolean =>

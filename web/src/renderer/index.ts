@@ -9,6 +9,7 @@ import { convertMarkdown } from "./markdown.js";
 import ENGLISH_MESSAGES from "./messages.json" with { type: "json" };
 import type { RenderableRecord, RendererMessages, RenderOptions } from "./options.js";
 import { fitContent } from "./overflow.js";
+import { preparePrinting } from "./printing.js";
 import { sanitizeHtml } from "./sanitizer.js";
 import { renderText } from "./text.js";
 import { declareLanguage } from "./title.js";
@@ -37,6 +38,7 @@ export function renderRecord(container: Element, record: RenderableRecord, optio
   }
   container.append(root);
   fitContent(root, messages);
+  preparePrinting();
   return true;
 }
 

@@ -11,6 +11,9 @@ const MIN_FONT_SCALE = 0.75;
 const MAX_STICKY_FRACTION = 0.4;
 /** Allows for borders and rounding, and is less than the padding of a cell. */
 const EDGE_TOLERANCE_PX = 2;
+/** An arrow key scrolls by up to this distance, so a cell needs this much spare width to come wholly into view. */
+const SCROLL_STEP_PX = 48;
+const CELL_SELECTOR = "td, th, .cell:not(.gap)";
 
 function isOverflowing(element: Element): boolean {
   return element.scrollWidth > element.clientWidth;
@@ -24,18 +27,18 @@ export function fitContent(root: HTMLElement, messages: RendererMessages): void 
     region.setAttribute("aria-label", messages.tableLabel.replace("{position}", String(index + 1)));
     table.replaceWith(region);
     region.append(table);
-    region.addEventListener("scroll", () => markClippedCells([region]));
     return region;
   });
   const blocks = [...regions, ...root.querySelectorAll<HTMLElement>(".columns")];
   if (blocks.length === 0) return;
+  for (const block of blocks) block.addEventListener("scroll", () => markClippedCells([block]));
   // Each step reads all widths before it changes any, so that the browser computes the layout once.
   const fitBlocks = (): void => {
     for (const notice of root.querySelectorAll(".scroll-notice")) notice.remove();
     for (const block of blocks) {
       block.removeAttribute("tabindex");
       block.classList.remove("sticky");
-      block.style.removeProperty("--font-scale");
+      for (const name of ["--font-scale", "--rem-count"]) block.style.removeProperty(name);
     }
     const scales = blocks.map((block) => (isOverflowing(block) ? (0.97 * block.clientWidth) / block.scrollWidth : 1));
     for (const [index, scale] of scales.entries()) {
@@ -46,7 +49,13 @@ export function fitContent(root: HTMLElement, messages: RendererMessages): void 
       block.before(createElement("p", { className: "scroll-notice", dir: "auto" }, [messages.scrollNotice]));
     }
     for (const region of regions.filter(canKeepFirstColumn)) region.classList.add("sticky");
-    markClippedCells(regions);
+    splitWideCells(blocks);
+    markClippedCells(blocks);
+    // Paper cannot scroll, so the rules for print scale a block from this width to that of the page.
+    const remSize = Number.parseFloat(getComputedStyle(document.documentElement).fontSize);
+    for (const [index, width] of blocks.map((block) => block.scrollWidth).entries()) {
+      if (width > 0) blocks[index]?.style.setProperty("--rem-count", String(width / remSize));
+    }
   };
   // The height of `root` changes with its layout, so an empty element measures the width.
   const ruler = root.appendChild(createElement("div"));
@@ -70,21 +79,44 @@ function canKeepFirstColumn(region: HTMLElement): boolean {
   const firstWidth = cells[0]?.offsetWidth ?? 0;
   return (
     firstWidth <= MAX_STICKY_FRACTION * region.clientWidth &&
-    cells.every((cell) => firstWidth + cell.offsetWidth <= region.clientWidth)
+    cells.every((cell) => firstWidth + cell.offsetWidth + SCROLL_STEP_PX <= region.clientWidth)
   );
 }
 
-/** Marks each cell that is only partly in view, unless it is too wide to be wholly in view at any position. */
+/** Gives each word an element in the cells that are too wide to be wholly in view at any position. */
+function splitWideCells(blocks: HTMLElement[]): void {
+  const wideCells = blocks.flatMap((block) =>
+    [...block.querySelectorAll(`${CELL_SELECTOR}, pre`)].filter(
+      (cell) => Math.max(cell.scrollWidth, cell.getBoundingClientRect().width) > block.clientWidth,
+    ),
+  );
+  for (const cell of wideCells) splitWords(cell);
+}
+
+/** A word has the spaces after it, so that a line that is cut at a space also ends with a marked word. */
+function splitWords(parent: Element): void {
+  for (const node of [...parent.childNodes]) {
+    if (node instanceof Text && node.data.trim()) {
+      const words = node.data.match(/\s*\S+\s*/g) ?? [];
+      node.replaceWith(...words.map((word) => createElement("span", { className: "word" }, [word])));
+    } else if (node instanceof Element && node.matches(".word, .tpir-unbroken")) node.classList.add("word");
+    else if (node instanceof Element) splitWords(node);
+  }
+}
+
+/** Marks each cell or word that is only partly in view, unless it is too wide to be wholly in view at any position. */
 function markClippedCells(regions: HTMLElement[]): void {
   const states = regions.flatMap((region) => {
-    const cells = [...region.querySelectorAll("td, th")];
+    const cells = [...region.querySelectorAll(`${CELL_SELECTOR}, .word`)];
     const left = region.getBoundingClientRect().left + region.clientLeft;
     const cover = region.matches(".sticky") ? cells[0]?.getBoundingClientRect() : undefined;
     return cells.map((cell) => {
-      const box = cell.getBoundingClientRect();
-      const isOutside = Math.max(left - box.left, box.right - left - region.clientWidth) > EDGE_TOLERANCE_PX;
-      const overlapWidth = cover && cell.previousElementSibling ? measureOverlap(box, cover) : 0;
-      return { cell, isClipped: box.width <= region.clientWidth && (isOutside || overlapWidth > EDGE_TOLERANCE_PX) };
+      const isCovered = (box: DOMRect): boolean =>
+        !!cover && cell.matches("tr > * + *") && measureOverlap(box, cover) > EDGE_TOLERANCE_PX;
+      const isOutside = (box: DOMRect): boolean =>
+        Math.max(left - box.left, box.right - left - region.clientWidth) > EDGE_TOLERANCE_PX;
+      const boxes = [...cell.getClientRects()].filter((box) => box.width <= region.clientWidth);
+      return { cell, isClipped: boxes.some((box) => isOutside(box) || isCovered(box)) };
     });
   });
   for (const { cell, isClipped } of states) cell.classList.toggle("clipped", isClipped);

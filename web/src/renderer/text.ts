@@ -18,7 +18,10 @@ const LAST_CELL_COLUMN_COUNT = 24;
 export function renderText(text: string, isCode = false): HTMLElement {
   const lines = normalizeLineSeparators(text).match(/.*\n|.+/g) ?? [];
   const fixedLines = isCode ? lines.map(() => true) : findFixedLines(lines);
-  const tabLayout = selectTabLayout(lines, isCode);
+  const hasSpaceColumns = lines.some(
+    (line) => !line.trimEnd().includes("\t") && COLUMN_GAP_PATTERN.test(line.trimEnd()),
+  );
+  const tabLayout = selectTabLayout(lines, isCode, hasSpaceColumns);
   const elements = lines.map((line, index) => {
     if (!fixedLines[index]) return createElement("div", {}, [line]);
     const isStacked = tabLayout === "lines" && line.trimEnd().includes("\t");
