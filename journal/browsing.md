@@ -70,3 +70,15 @@ The labelled searches with a fitting guide in the first five, on the table above
 | With more English and the Spanish starter rules | 214 | 79 | 163 |
 
 Those searches have few everyday sentences, so they show only that nothing was lost. No independent set of everyday phrases has been measured.
+
+## What an independent test found
+
+A model that had not written these features used them in both browsers.
+
+| Finding | Rule now | Rejected |
+|---|---|---|
+| Chromium cut a wide table at the paper's edge | The font scales with the paper. On A4, both browsers printed all 1,193 cells of tables with 3, 13 and 20 columns | Wrapping inside cells, which splits `1000` |
+| Fixed-width text, and a cell wider than the screen, were cut without a blur | Their cells, or words, are blurred too | A blurred strip at the edge, which still leaves the first digits of a number readable |
+| Tab rows stood below the wrong heading of spaces | Columns of spaces make every tab ambiguous | |
+| `793-8701 793-8702` and `3347938701.0` were dialled as one number | A closed grammar, and a limit on digits | A numbering plan, which needs each clinic's country. Without it, a short extension after a space is still dialled |
+| A position that was accurate to 150 km gave "4.1 mi" | The same lookup, with a warning | No lookup, which would show operators the accuracy |

@@ -7,9 +7,14 @@ import { settings } from "./settings.js";
 const CELLS_PER_DEGREE = 20;
 /** Far longer than it takes to compute a key, so that the time of its lookup does not depend on the position. */
 const LOOKUP_DELAY_MS = 100;
+/** A less accurate position is likely to be in another cell than the reader. */
+const MAX_ACCURACY_KM = 3;
 const POSITION_OPTIONS: PositionOptions = { timeout: 30_000, maximumAge: 60_000 };
 
 const [postcodePrefix, cellPrefix] = [`${settings.nearbyPrefix}postcode/`, `${settings.nearbyPrefix}cell/`];
+
+/** The browser's own estimate of the error of its last position. */
+let accuracyKm = 0;
 
 export interface NearbyList {
   title: string;
@@ -33,6 +38,7 @@ export function locateCellKey(): Promise<string | undefined> {
   return new Promise((resolve) => {
     const onPosition = ({ coords }: GeolocationPosition): void => {
       setTimeout(() => resolve(key), LOOKUP_DELAY_MS);
+      accuracyKm = coords.accuracy / 1000;
       const longitude = coords.longitude === 180 ? -180 : coords.longitude;
       const key =
         cellPrefix + [coords.latitude, longitude].map((degrees) => Math.floor(degrees * CELLS_PER_DEGREE)).join();
@@ -51,5 +57,8 @@ export function describeNearbyKey(key: string): NearbyList | undefined {
     return { title, note: formatMessage("postcodeNote"), absenceMessage: "postcodeNotFound" };
   }
   if (!key.startsWith(cellPrefix)) return undefined;
-  return { title: formatMessage("cellTitle"), note: formatMessage("cellNote"), absenceMessage: "cellNotFound" };
+  const warning =
+    accuracyKm > MAX_ACCURACY_KM ? formatMessage("cellWarning", { distance: Math.round(accuracyKm) }) : "";
+  const note = `${warning} ${formatMessage("cellNote")}`.trim();
+  return { title: formatMessage("cellTitle"), note, absenceMessage: "cellNotFound" };
 }

@@ -163,7 +163,13 @@ describe("browsing the demonstration", () => {
         await reader.waitForOutcome();
         assert.equal(await reader.getText("#guide-key"), "nearby/cell/1012,-69");
         assert.match(await reader.getText("#guide-text li"), /^Harbour Walk-in Centre0.9 km/);
-        assert.match(await reader.getText("#guide-note"), /centre of a map square/);
+        assert.match(await reader.getText("#guide-note"), /^Distances .* centre of a map square/);
+        await assertLookupCount(1);
+        await reader.traverseHistory(-1);
+        await requestPosition(reader);
+        await reader.page.evaluate("sendPosition({ latitude: 50.6201, longitude: -3.4199, accuracy: 150000 })");
+        await reader.waitForOutcome();
+        assert.match(await reader.getText("#guide-note"), /may be wrong by 150 km/);
         await assertLookupCount(1);
         await reader.traverseHistory(-1);
         await requestPosition(reader);

@@ -45,7 +45,7 @@ describe("the page's interface", () => {
         await reader.searchTitles("leaflet");
         const hitCount = (await reader.listTexts("#hits li")).length;
         assert.ok(hitCount >= 20 && hitCount <= 50);
-        assert.match(await reader.getText("#status"), new RegExp(`^Showing ${hitCount} guides. There may be more`));
+        assert.match(await reader.getText("#status"), new RegExp(`^Showing ${hitCount} results. There may be more`));
         await reader.searchTitles("MÉNIERES");
         assert.deepEqual(await reader.listTexts("#hits .key"), ["guide/ménière"]);
       });
@@ -59,7 +59,7 @@ describe("the page's interface", () => {
       test("reports absent titles, absent keys and invalid keys", async () => {
         const reader = getReader();
         await reader.searchTitles("xylophone");
-        assert.match(await reader.getText("#status"), /^No guides found/);
+        assert.match(await reader.getText("#status"), /^No results found/);
         await reader.openKey("absent");
         assert.match(await reader.getText("#status"), /^No guide has that key\. .* Verified in version \d+/);
         await reader.openKey("k".repeat(257));
@@ -119,7 +119,7 @@ describe("the page's interface", () => {
         // One click of the pointer, and the scripted one, which stands for a repeated key and must not leave the page.
         assert.equal(await reader.page.evaluate("clickCount"), 2);
         assert.equal(await reader.isVisible("#guide"), false);
-        assert.match(await reader.getText("#status"), /^Showing \d+ guides/);
+        assert.match(await reader.getText("#status"), /^Showing \d+ results/);
       });
 
       test("gives each line, list item and cell its own direction", async () => {
@@ -155,7 +155,7 @@ describe("the page's interface", () => {
       test("says above the list that its results are approximate", async () => {
         const reader = getReader();
         await reader.searchTitles("kidny stones");
-        assert.match(await reader.getText("#status"), /similar guide/);
+        assert.match(await reader.getText("#status"), /similar result/);
         const getBox = (selector: string) =>
           reader.page.$eval(selector, (element) => element.getBoundingClientRect().toJSON());
         const [notice, hit] = [await getBox("#status"), await getBox("#hits li")];

@@ -76,7 +76,7 @@ describe("navigation in the page", () => {
           assert.deepEqual(await listFieldValues(reader), ["", ""]);
         }
         await reader.searchTitles("asthma");
-        assert.equal(await reader.getText("#status"), "20 guides found.");
+        assert.equal(await reader.getText("#status"), "20 results found.");
       });
 
       test("gives Undo no term that the reader has erased", async () => {

@@ -186,7 +186,7 @@ describe("the page's protocol", () => {
         };
       }
       await reader.searchTitles(title);
-      assert.match(await reader.getText("#status"), /^No guides found/);
+      assert.match(await reader.getText("#status"), /^No results found/);
       assert.equal(new Set(listQueries().map((query) => query.manifestHash)).size, 1);
       await waitUntil(async () => {
         await reader.searchTitles(title);

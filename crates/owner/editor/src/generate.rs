@@ -3,6 +3,7 @@
 
 mod clinics;
 mod nearby;
+mod phone;
 mod title_index;
 
 pub use clinics::{ClinicArgs, ClinicTable};

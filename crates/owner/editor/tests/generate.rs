@@ -63,13 +63,18 @@ fn list_leaves(pages: &Pages, key: &str) -> Vec<String> {
 }
 
 fn generate_nearby(clinics: &str, postcodes: &str, options: &str) -> anyhow::Result<Pages> {
+    let (table, options) = read_nearby_files(clinics, postcodes, options)?;
+    Ok(collect_pages(generate_nearby_records(&table, "n/", options)))
+}
+
+fn read_nearby_files(clinics: &str, postcodes: &str, options: &str) -> anyhow::Result<(ClinicTable, NearbyOptions)> {
     let directory = tempfile::tempdir()?;
     let paths = ["clinics.csv", "postcodes.csv"].map(|name| directory.path().join(name).display().to_string());
     fs::write(&paths[0], clinics)?;
     fs::write(&paths[1], postcodes)?;
     let arguments = ["nearby", &paths[0], "--postcodes", &paths[1]].into_iter().chain(options.split_whitespace());
     let command = NearbyCommand::try_parse_from(arguments)?;
-    Ok(collect_pages(generate_nearby_records(&ClinicTable::read_files(&command.files)?, "n/", command.options)))
+    Ok((ClinicTable::read_files(&command.files)?, command.options))
 }
 
 /// The haversine formula.
@@ -172,9 +177,9 @@ fn a_list_has_the_town_and_dials_only_a_whole_number() {
                    b,Royal,,+44 (0)131 496 0000,EH1 1YZ\n\
                    c,Western,Leith,0131 496 0001 ext 2,EH1 1YZ\n";
     let pages = generate_nearby(clinics, POSTCODES, "--postcode-field zip --unit mi").unwrap();
-    let expected = "1. [St \\*Mary\\*](/a)<br>0.0 mi · London<br>[(020) 7946-0000](tel:02079460000)\n\
-                    2. [Royal](/b)<br>331.7 mi<br>+44 (0)131 496 0000\n\
-                    3. [Western](/c)<br>331.7 mi · Leith<br>0131 496 0001 ext 2\n";
+    let expected = "1. [St \\*Mary\\*](/a)<br>≈0.0 mi · London<br>[(020) 7946-0000](tel:02079460000)\n\
+                    2. [Royal](/b)<br>≈331.7 mi<br>+44 (0)131 496 0000\n\
+                    3. [Western](/c)<br>≈331.7 mi · Leith<br>0131 496 0001 ext 2\n";
     assert_eq!(pages["n/postcode/SW1A1AA"], expected);
     assert!(pages.contains_key("n/postcode/EH11YZ") && !pages.contains_key("n/postcode/BF10AA"));
 }
@@ -198,4 +203,14 @@ fn a_clinic_without_a_valid_position_is_refused() {
     assert_eq!(list_links(&pages["n/postcode/SW1A1AA"]), ["a"]);
     let error = generate_nearby(header, &format!("{POSTCODES}sw1a1aa,1,1"), "").unwrap_err();
     assert!(format!("{error:#}").contains("another postcode has the same letters and digits"));
+}
+
+#[test]
+fn numeric_postcodes_that_may_have_lost_leading_zeros_get_a_warning() {
+    for (postcode, expected_count) in [("1001", 1), ("01001", 0)] {
+        let postcodes = format!("postcode,latitude,longitude\n{postcode},42,-72\n36303,31,-85\n");
+        let (table, _) = read_nearby_files("id,name,lat,lon\na,First,51,0\n", &postcodes, "").unwrap();
+        let warnings = table.warnings.iter().filter(|warning| warning.contains("\"1001\", have fewer than 5 digits"));
+        assert_eq!(warnings.count(), expected_count);
+    }
 }

@@ -72,6 +72,8 @@ pub(super) struct Clinic {
     pub town: Option<String>,
     pub phone: Option<String>,
     pub position: Position,
+    /// Whether `position` is the centre of the clinic's postcode.
+    pub is_approximate: bool,
 }
 
 pub struct ClinicTable {
@@ -99,7 +101,8 @@ impl ClinicTable {
             let longitude = row.find_text(&arguments.longitude_field, &["longitude", "lon", "lng"])?;
             let postcode = row.find_text(&arguments.postcode_field, &[])?;
             let centre = postcode.and_then(|postcode| postcodes.get(&normalize_postcode(&postcode)).copied());
-            let Some(position) = parse_position(latitude, longitude)?.or(centre) else {
+            let own_position = parse_position(latitude, longitude)?;
+            let Some(position) = own_position.or(centre) else {
                 unlocated_keys.push(key.to_owned());
                 return Ok(());
             };
@@ -110,6 +113,7 @@ impl ClinicTable {
                 town: row.find_text(&arguments.town_field, &["town", "city", "city/town"])?,
                 phone: row.find_text(&arguments.phone_field, &phone_names)?,
                 position,
+                is_approximate: own_position.is_none(),
             });
             Ok(())
         })?;
@@ -174,6 +178,16 @@ fn read_postcodes(arguments: &ClinicArgs, warnings: &mut Vec<String>) -> Result<
     .context("cannot use --postcodes, whose fields --postcodes-fields names")?;
     if unlocated_count > 0 {
         warnings.push(format!("{unlocated_count} postcodes have no coordinates, and get no record"));
+    }
+    let numeric_postcodes = || postcodes.keys().filter(|postcode| postcode.bytes().all(|byte| byte.is_ascii_digit()));
+    let max_length = numeric_postcodes().map(String::len).max().unwrap_or_default();
+    let short_postcodes = Vec::from_iter(numeric_postcodes().filter(|postcode| postcode.len() < max_length));
+    if let Some(example) = short_postcodes.first() {
+        warnings.push(format!(
+            "{} numeric postcodes, such as {example:?}, have fewer than {max_length} digits. If a spreadsheet has \
+             removed their leading zeros, readers will not find them; save the column as text",
+            short_postcodes.len()
+        ));
     }
     Ok(postcodes)
 }

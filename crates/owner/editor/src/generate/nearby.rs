@@ -7,6 +7,7 @@ use rstar::primitives::GeomWithData;
 use tpir_protocol::edit::UserRecord;
 
 use super::clinics::{Clinic, ClinicTable, Position};
+use super::phone::format_phone;
 use super::{create_markdown_record, format_key_link};
 use crate::links::escape_markdown;
 
@@ -15,8 +16,6 @@ const LISTED_CLINIC_COUNT: usize = 10;
 const CELLS_PER_DEGREE: i32 = 20;
 const EARTH_RADIUS_KM: f64 = 6371.0088;
 const KM_PER_MILE: f64 = 1.609344;
-/// The limit of ITU-T E.164. More digits are two numbers.
-const MAX_PHONE_DIGIT_COUNT: usize = 15;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum DistanceUnit {
@@ -129,17 +128,8 @@ fn format_item(number: usize, clinic: &Clinic, distance_km: f64, unit: DistanceU
         DistanceUnit::Km => format!("{distance_km:.1} km"),
         DistanceUnit::Mi => format!("{:.1} mi", distance_km / KM_PER_MILE),
     };
+    let sign = if clinic.is_approximate { "≈" } else { "" };
     let town = clinic.town.as_deref().map(|town| format!(" · {}", escape_markdown(town))).unwrap_or_default();
     let phone = clinic.phone.as_deref().map(|phone| format!("<br>{}", format_phone(phone))).unwrap_or_default();
-    format!("{number}. {}<br>{distance}{town}{phone}\n", format_key_link(&clinic.name, &clinic.key))
-}
-
-/// Links `phone` only if it is one number, all of whose digits are dialled. In `+44 (0)20`, the zero is not.
-fn format_phone(phone: &str) -> String {
-    let (sign, number) = phone.strip_prefix('+').map_or(("", phone), |number| ("+", number));
-    let digits = String::from_iter(number.chars().filter(char::is_ascii_digit));
-    let is_one_number = number.chars().all(|character| character.is_ascii_digit() || " ()-.".contains(character))
-        && (1..=MAX_PHONE_DIGIT_COUNT).contains(&digits.len())
-        && (sign.is_empty() || !number.contains("(0"));
-    if is_one_number { format!("[{phone}](tel:{sign}{digits})") } else { escape_markdown(phone) }
+    format!("{number}. {}<br>{sign}{distance}{town}{phone}\n", format_key_link(&clinic.name, &clinic.key))
 }
