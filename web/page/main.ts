@@ -8,7 +8,7 @@ import { closeGuides, showGuide, showPendingGuide } from "./guide-history.js";
 import { drawGuide } from "./guide-view.js";
 import { connectHome } from "./home-view.js";
 import { formatMessage } from "./localization.js";
-import { createPostcodeKey, describeNearbyKey, locateCellKey } from "./nearby-keys.js";
+import { createPostcodeKey, describeNearbyKey, locateCell, MAX_POSITION_ERROR_KM } from "./nearby-keys.js";
 import { describeResults, showHits } from "./results-view.js";
 import { createSearchFilter } from "./search-filter.js";
 import { settings } from "./settings.js";
@@ -73,11 +73,17 @@ function openHit(key: string): Promise<void> {
   return openGuide(key, "removedGuide");
 }
 
-function openGuide(key: string, absenceMessage: "notFound" | "removedGuide" = "notFound"): Promise<void> {
+/** With a `refusal`, the lookup is the same, and that text is shown instead of its result. */
+function openGuide(
+  key: string,
+  absenceMessage: "notFound" | "removedGuide" = "notFound",
+  refusal?: () => string,
+): Promise<void> {
   return runAction(
     { kind: "opening", text: key },
     (client, options) => Promise.all([client.get(key, options), pendingRenderer]),
     ([result, renderer]) => {
+      if (refusal) return showMessage("alert", refusal());
       if (result.status !== "found") {
         const messageName = describeNearbyKey(key)?.absenceMessage ?? absenceMessage;
         return showMessage("status", formatMessage(messageName, { version: result.version }));
@@ -102,9 +108,13 @@ async function openNearestClinics(): Promise<void> {
   const action: Action = { kind: "locating", text: "" };
   currentAction = action;
   showMessage("status", formatMessage("locating"));
-  const key = await locateCellKey();
+  const cell = await locateCell();
   if (currentAction !== action) return;
-  if (key) return openGuide(key);
+  if (cell) {
+    // The accuracy depends on the position, so it must change neither whether the lookup is made nor when.
+    const formatRefusal = () => formatMessage("errorPositionAccuracy", { distance: Math.ceil(cell.errorKm) });
+    return openGuide(cell.key, "notFound", cell.errorKm <= MAX_POSITION_ERROR_KM ? undefined : formatRefusal);
+  }
   currentAction = undefined;
   showMessage("alert", formatMessage("errorLocation"));
 }

@@ -7,14 +7,17 @@ import { settings } from "./settings.js";
 const CELLS_PER_DEGREE = 20;
 /** Far longer than it takes to compute a key, so that the time of its lookup does not depend on the position. */
 const LOOKUP_DELAY_MS = 100;
-/** A less accurate position is likely to be in another cell than the reader. */
-const MAX_ACCURACY_KM = 3;
+/** The width of a cell. A position from an IP address can be wrong by hundreds of kilometres. */
+export const MAX_POSITION_ERROR_KM = 5;
 const POSITION_OPTIONS: PositionOptions = { timeout: 30_000, maximumAge: 60_000 };
 
 const [postcodePrefix, cellPrefix] = [`${settings.nearbyPrefix}postcode/`, `${settings.nearbyPrefix}cell/`];
 
-/** The browser's own estimate of the error of its last position. */
-let accuracyKm = 0;
+export interface LocatedCell {
+  key: string;
+  /** The browser's bound on the distance between the position and the reader. */
+  errorKm: number;
+}
 
 export interface NearbyList {
   title: string;
@@ -22,7 +25,7 @@ export interface NearbyList {
   absenceMessage: MessageName;
 }
 
-/** Applies the rule of `normalize_postcode` in crates/owner/editor/src/generate/clinics.rs. */
+/** Applies the rule of `normalize_postcode` in crates/owner/editor/src/generate/postcodes.rs. */
 export function createPostcodeKey(postcode: string): string {
   return (
     postcodePrefix +
@@ -34,11 +37,10 @@ export function createPostcodeKey(postcode: string): string {
 }
 
 /** Resolves at a fixed delay after the position has arrived, or to `undefined` if the browser gives none. */
-export function locateCellKey(): Promise<string | undefined> {
+export function locateCell(): Promise<LocatedCell | undefined> {
   return new Promise((resolve) => {
     const onPosition = ({ coords }: GeolocationPosition): void => {
-      setTimeout(() => resolve(key), LOOKUP_DELAY_MS);
-      accuracyKm = coords.accuracy / 1000;
+      setTimeout(() => resolve({ key, errorKm: coords.accuracy / 1000 }), LOOKUP_DELAY_MS);
       const longitude = coords.longitude === 180 ? -180 : coords.longitude;
       const key =
         cellPrefix + [coords.latitude, longitude].map((degrees) => Math.floor(degrees * CELLS_PER_DEGREE)).join();
@@ -54,11 +56,12 @@ export function describeNearbyKey(key: string): NearbyList | undefined {
   if (!settings.nearbyPrefix) return undefined;
   if (key.startsWith(postcodePrefix)) {
     const title = formatMessage("postcodeTitle", { postcode: key.slice(postcodePrefix.length) });
-    return { title, note: formatMessage("postcodeNote"), absenceMessage: "postcodeNotFound" };
+    return { title, note: formatNote("postcodeNote"), absenceMessage: "postcodeNotFound" };
   }
   if (!key.startsWith(cellPrefix)) return undefined;
-  const warning =
-    accuracyKm > MAX_ACCURACY_KM ? formatMessage("cellWarning", { distance: Math.round(accuracyKm) }) : "";
-  const note = `${warning} ${formatMessage("cellNote")}`.trim();
-  return { title: formatMessage("cellTitle"), note, absenceMessage: "cellNotFound" };
+  return { title: formatMessage("cellTitle"), note: formatNote("cellNote"), absenceMessage: "cellNotFound" };
+}
+
+function formatNote(originMessage: MessageName): string {
+  return `${formatMessage(originMessage)} ${formatMessage("clinicPostcodeNote")}`;
 }

@@ -159,21 +159,15 @@ describe("browsing the demonstration", () => {
         const reader = await waitForHome();
         await requestPosition(reader);
         assert.match(await reader.getText("#locate-warning"), /location service may see your position/);
-        await reader.page.evaluate("sendPosition({ latitude: 50.6201, longitude: -3.4199 })");
+        await reader.page.evaluate("sendPosition({ latitude: 50.6201, longitude: -3.4199, accuracy: 5000 })");
         await reader.waitForOutcome();
         assert.equal(await reader.getText("#guide-key"), "nearby/cell/1012,-69");
         assert.match(await reader.getText("#guide-text li"), /^Harbour Walk-in Centre0.9 km/);
-        assert.match(await reader.getText("#guide-note"), /^Distances .* centre of a map square/);
+        assert.match(await reader.getText("#guide-note"), /centre of a map square/);
         await assertLookupCount(1);
         await reader.traverseHistory(-1);
         await requestPosition(reader);
-        await reader.page.evaluate("sendPosition({ latitude: 50.6201, longitude: -3.4199, accuracy: 150000 })");
-        await reader.waitForOutcome();
-        assert.match(await reader.getText("#guide-note"), /may be wrong by 150 km/);
-        await assertLookupCount(1);
-        await reader.traverseHistory(-1);
-        await requestPosition(reader);
-        await reader.page.evaluate("sendPosition({ latitude: -33.9, longitude: 180 })");
+        await reader.page.evaluate("sendPosition({ latitude: -33.9, longitude: 180, accuracy: 10 })");
         await reader.waitForOutcome();
         assert.match(await reader.getText("#status"), /^There is no list for your position/);
         await assertLookupCount(1);
@@ -182,9 +176,19 @@ describe("browsing the demonstration", () => {
         assert.match(await reader.getText("#alert"), /gave no position/);
         await requestPosition(reader);
         await pressControl(reader, "#clear");
-        await reader.page.evaluate("sendPosition({ latitude: 50.62, longitude: -3.41 })");
+        await reader.page.evaluate("sendPosition({ latitude: 50.62, longitude: -3.41, accuracy: 10 })");
         await assertLookupCount(0);
         assert.equal(await reader.isVisible("#guide"), false);
+      });
+
+      test("lists no clinics for an inaccurate position, after the same lookup", async () => {
+        const reader = await waitForHome();
+        await requestPosition(reader);
+        await reader.page.evaluate("sendPosition({ latitude: 50.6201, longitude: -3.4199, accuracy: 150000 })");
+        await assertLookupCount(1);
+        await reader.waitForOutcome();
+        assert.equal(await reader.isVisible("#guide"), false);
+        assert.match(await reader.getText("#alert"), /only to within 150 km.*Type a postcode/);
       });
 
       test("limits a search to a kind with the same queries, and tells equal titles apart", async () => {
@@ -211,6 +215,7 @@ describe("browsing the demonstration", () => {
         assert.equal(new Set(queryLists).size, 1);
         await reader.searchTitles("memorial hospital");
         assert.deepEqual((await reader.listTexts("#hits .distinction")).sort(), ["Eastford", "Westbridge"]);
+        assert.equal(await reader.getText("#status"), "2 results found.");
         await reader.checkAppearance("clinic-results");
         await reader.searchTitles("my face is drooping");
         assert.deepEqual(await reader.listTexts("#hits .key"), ["emergency"]);

@@ -3,7 +3,9 @@
 
 mod clinics;
 mod nearby;
-mod phone;
+mod phone_format;
+mod postcodes;
+mod source_file;
 mod title_index;
 
 pub use clinics::{ClinicArgs, ClinicTable};

@@ -28,8 +28,8 @@ use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::HintChanges;
 use tpir_table::{MAX_VALUE_BYTES, Record, SearchHints};
 
-pub(crate) use self::arguments::parse_encoding;
 pub use self::arguments::{FileFormat, Quoting, TableFileArgs};
+pub(crate) use self::arguments::{parse_delimiter, parse_encoding};
 pub use self::declaration::DeclarationArgs;
 use self::delimited::DelimitedDecoder;
 pub(crate) use self::fields::find_field_index;

@@ -63,18 +63,22 @@ fn list_leaves(pages: &Pages, key: &str) -> Vec<String> {
 }
 
 fn generate_nearby(clinics: &str, postcodes: &str, options: &str) -> anyhow::Result<Pages> {
-    let (table, options) = read_nearby_files(clinics, postcodes, options)?;
-    Ok(collect_pages(generate_nearby_records(&table, "n/", options)))
+    Ok(generate_nearby_with_warnings(clinics.as_bytes(), postcodes.as_bytes(), options.split_whitespace())?.0)
 }
 
-fn read_nearby_files(clinics: &str, postcodes: &str, options: &str) -> anyhow::Result<(ClinicTable, NearbyOptions)> {
+fn generate_nearby_with_warnings<'a>(
+    clinics: &[u8],
+    postcodes: &[u8],
+    options: impl IntoIterator<Item = &'a str>,
+) -> anyhow::Result<(Pages, Vec<String>)> {
     let directory = tempfile::tempdir()?;
     let paths = ["clinics.csv", "postcodes.csv"].map(|name| directory.path().join(name).display().to_string());
     fs::write(&paths[0], clinics)?;
     fs::write(&paths[1], postcodes)?;
-    let arguments = ["nearby", &paths[0], "--postcodes", &paths[1]].into_iter().chain(options.split_whitespace());
-    let command = NearbyCommand::try_parse_from(arguments)?;
-    Ok((ClinicTable::read_files(&command.files)?, command.options))
+    let arguments = ["nearby", &paths[0], "--postcodes", &paths[1]].map(String::from);
+    let command = NearbyCommand::try_parse_from(arguments.into_iter().chain(options.into_iter().map(String::from)))?;
+    let table = ClinicTable::read_files(&command.files)?;
+    Ok((collect_pages(generate_nearby_records(&table, "n/", command.options)), table.warnings))
 }
 
 /// The haversine formula.
@@ -139,7 +143,7 @@ fn every_list_equals_that_of_brute_force_also_across_the_antimeridian() {
         writeln!(clinic_file, "c{index:03},Clinic,{latitude},{longitude}").unwrap();
     }
     for (index, (latitude, longitude)) in postcodes.iter().enumerate() {
-        writeln!(postcode_file, "{index},{latitude},{longitude}").unwrap();
+        writeln!(postcode_file, "{index:02},{latitude},{longitude}").unwrap();
     }
     let pages = generate_nearby(&clinic_file, &postcode_file, "").unwrap();
     for (key, page) in &pages {
@@ -156,7 +160,7 @@ fn every_list_equals_that_of_brute_force_also_across_the_antimeridian() {
             .map(|((index, distance_km), number)| format!("{number}. [Clinic](/c{index:03})<br>{distance_km:.1} km\n"));
         assert_eq!(*page, String::from_iter(lines), "{key}");
     }
-    let mut expected_keys = BTreeSet::from_iter((0..30).map(|index| format!("n/postcode/{index}")));
+    let mut expected_keys = BTreeSet::from_iter((0..30).map(|index| format!("n/postcode/{index:02}")));
     for (latitude, longitude) in clinics.iter().chain(&postcodes) {
         for (north, east) in [(0.0, 0.0), (0.05, 0.0), (-0.05, 0.0), (0.0, 0.05), (0.0, -0.05)] {
             let longitude = (longitude + east + 180.0).rem_euclid(360.0) - 180.0;
@@ -171,17 +175,88 @@ fn every_list_equals_that_of_brute_force_also_across_the_antimeridian() {
 }
 
 #[test]
-fn a_list_has_the_town_and_dials_only_a_whole_number() {
-    let clinics = "Facility ID,Facility Name,City/Town,Telephone Number,ZIP\n\
-                   a,St *Mary*,London,(020) 7946-0000,sw1a1aa\n\
-                   b,Royal,,+44 (0)131 496 0000,EH1 1YZ\n\
-                   c,Western,Leith,0131 496 0001 ext 2,EH1 1YZ\n";
+fn a_phone_number_is_a_link_only_if_it_has_a_declared_format() {
+    let generate_item = |phone: &str, formats: &[&str]| {
+        let clinics = format!("id,name,lat,lon,Telephone Number\na,A,51.5,-0.14,{phone}\n");
+        let options = formats.iter().flat_map(|format| ["--phone-format", format]);
+        let (pages, warnings) = generate_nearby_with_warnings(clinics.as_bytes(), POSTCODES.as_bytes(), options)?;
+        let item = pages["n/postcode/SW1A1AA"].rsplit("<br>").next().unwrap().trim_end().to_owned();
+        anyhow::Ok((item, warnings.iter().any(|warning| warning.contains("--phone-format") && warning.contains(phone))))
+    };
+    let formats = ["(###) ###-####", "+971 # ### ####", "##########", "+## (#)### ### ####"];
+    for formats in [&[][..], &formats] {
+        for phone in [
+            "793-8701 793-8702",
+            "(334) 793-8701 - 204",
+            "0800 111 999 (24)",
+            "3347938701.0",
+            "793 8701 204",
+            "+972 4 123 4567",
+            "+44 (0)131 496 0000",
+            "(800) FLO-WERS",
+        ] {
+            assert_eq!(generate_item(phone, formats).unwrap(), (phone.into(), true));
+        }
+    }
+    for (phone, expected) in [("(334) 793-8701", "3347938701"), ("+971 4 123 4567", "+97141234567")] {
+        assert_eq!(generate_item(phone, &formats).unwrap(), (format!("[{phone}](tel:{expected})"), false));
+    }
+    for format in ["", "###-#### ext ##", "#+#", "######## ########"] {
+        assert!(generate_item("1", &[format]).unwrap_err().to_string().contains("expected 1 to 15"), "{format}");
+    }
+}
+
+#[test]
+fn a_clinic_at_the_centre_of_its_postcode_has_no_exact_distance() {
+    let clinics = "Facility ID,Facility Name,City/Town,lat,lon,ZIP\n\
+                   a,St *Mary*,London,,,sw1a1aa\n\
+                   b,Royal,,,,EH1 1YZ\n\
+                   c,Western,Leith,55.96,-3.19,EH1 1YZ\n";
     let pages = generate_nearby(clinics, POSTCODES, "--postcode-field zip --unit mi").unwrap();
-    let expected = "1. [St \\*Mary\\*](/a)<br>≈0.0 mi · London<br>[(020) 7946-0000](tel:02079460000)\n\
-                    2. [Royal](/b)<br>≈331.7 mi<br>+44 (0)131 496 0000\n\
-                    3. [Western](/c)<br>≈331.7 mi · Leith<br>0131 496 0001 ext 2\n";
+    let expected = "1. [St \\*Mary\\*](/a)<br>London · SW1A1AA\n\
+                    2. [Royal](/b)<br>≈ 332 mi · EH11YZ\n\
+                    3. [Western](/c)<br>332.3 mi · Leith\n";
     assert_eq!(pages["n/postcode/SW1A1AA"], expected);
     assert!(pages.contains_key("n/postcode/EH11YZ") && !pages.contains_key("n/postcode/BF10AA"));
+}
+
+#[test]
+fn numeric_postcodes_of_several_lengths_need_a_declared_length() {
+    let postcodes = "postcode,latitude,longitude\n1001,42.06,-72.61\n10010,40.74,-73.98\n36303,31.25,-85.41\n";
+    let clinics = "id,name,zip\na,A,1001\nb,B,36303-1234\n";
+    let error = format!("{:#}", generate_nearby(clinics, postcodes, "--postcode-field zip").unwrap_err());
+    assert!(error.contains("\"1001\"") && error.contains("pass --postcode-digits 5"), "{error}");
+    let options = "--postcode-field zip --postcode-digits 5";
+    let pages = generate_nearby(clinics, postcodes, options).unwrap();
+    assert_eq!(list_links(&pages["n/postcode/01001"]), ["a", "b"]);
+    assert_eq!(list_links(&pages["n/postcode/36303"]), ["b", "a"]);
+    assert!(!pages.contains_key("n/postcode/1001"));
+    let error = format!("{:#}", generate_nearby("id,name,zip\na,A,1001.0\n", postcodes, options).unwrap_err());
+    assert!(error.contains("\"1001.0\" is a decimal number"), "{error}");
+    let pages = generate_nearby("id,name,lat,lon\na,A,1,1\n", postcodes, "--postcode-digits 1").unwrap();
+    assert!(pages.contains_key("n/postcode/1001"));
+}
+
+#[test]
+fn each_file_has_its_own_syntax_options_and_its_errors_name_them() {
+    let clinics = "\u{FEFF}Report\nid;name;lat;lon\na;Clínica;31.2;-85.4\n";
+    let clinics = Vec::from_iter(clinics.encode_utf16().flat_map(u16::to_le_bytes));
+    let postcodes = b"US\t36303\tDoth\xe1n\t31.25\t-85.41\n";
+    let mut options = String::new();
+    for (expected, option) in [
+        ("--postcodes-encoding", "--postcodes-encoding windows-1252"),
+        ("--postcodes-field-names", "--postcodes-field-names country,postcode,town,latitude,longitude"),
+        ("--encoding", "--encoding utf-16 --delimiter ; --header-line 2 --name-field label"),
+        ("--name-field \"label\"", ""),
+    ] {
+        let error = generate_nearby_with_warnings(&clinics, postcodes, options.split_whitespace()).unwrap_err();
+        let error = format!("{error:#}");
+        assert!(error.contains(expected) && !error.contains("--key-field"), "{error}");
+        options = format!("{options} {option}");
+    }
+    let options = options.replace("label", "name");
+    let (pages, _) = generate_nearby_with_warnings(&clinics, postcodes, options.split_whitespace()).unwrap();
+    assert_eq!(pages["n/postcode/36303"], "1. [Clínica](/a)<br>5.6 km\n");
 }
 
 #[test]
@@ -203,14 +278,4 @@ fn a_clinic_without_a_valid_position_is_refused() {
     assert_eq!(list_links(&pages["n/postcode/SW1A1AA"]), ["a"]);
     let error = generate_nearby(header, &format!("{POSTCODES}sw1a1aa,1,1"), "").unwrap_err();
     assert!(format!("{error:#}").contains("another postcode has the same letters and digits"));
-}
-
-#[test]
-fn numeric_postcodes_that_may_have_lost_leading_zeros_get_a_warning() {
-    for (postcode, expected_count) in [("1001", 1), ("01001", 0)] {
-        let postcodes = format!("postcode,latitude,longitude\n{postcode},42,-72\n36303,31,-85\n");
-        let (table, _) = read_nearby_files("id,name,lat,lon\na,First,51,0\n", &postcodes, "").unwrap();
-        let warnings = table.warnings.iter().filter(|warning| warning.contains("\"1001\", have fewer than 5 digits"));
-        assert_eq!(warnings.count(), expected_count);
-    }
 }

@@ -7,7 +7,6 @@ use rstar::primitives::GeomWithData;
 use tpir_protocol::edit::UserRecord;
 
 use super::clinics::{Clinic, ClinicTable, Position};
-use super::phone::format_phone;
 use super::{create_markdown_record, format_key_link};
 use crate::links::escape_markdown;
 
@@ -124,12 +123,21 @@ fn convert_chord_to_km(squared_chord: f64) -> f64 {
 
 /// The item has no words of its own, so that readers of every language can use the record.
 fn format_item(number: usize, clinic: &Clinic, distance_km: f64, unit: DistanceUnit) -> String {
-    let distance = match unit {
-        DistanceUnit::Km => format!("{distance_km:.1} km"),
-        DistanceUnit::Mi => format!("{:.1} mi", distance_km / KM_PER_MILE),
+    let (distance, symbol) = match unit {
+        DistanceUnit::Km => (distance_km, "km"),
+        DistanceUnit::Mi => (distance_km / KM_PER_MILE, "mi"),
     };
-    let sign = if clinic.is_approximate { "≈" } else { "" };
-    let town = clinic.town.as_deref().map(|town| format!(" · {}", escape_markdown(town))).unwrap_or_default();
-    let phone = clinic.phone.as_deref().map(|phone| format!("<br>{}", format_phone(phone))).unwrap_or_default();
-    format!("{number}. {}<br>{sign}{distance}{town}{phone}\n", format_key_link(&clinic.name, &clinic.key))
+    let distance = match clinic.substitute_postcode {
+        None => Some(format!("{distance:.1} {symbol}")),
+        // The clinic can be anywhere in its postcode, so a distance of zero would be false.
+        Some(_) => (distance >= 1.0).then(|| format!("≈ {distance:.0} {symbol}")),
+    };
+    let details = [distance, clinic.town.as_deref().map(escape_markdown), clinic.substitute_postcode.clone()];
+    let details = Vec::from_iter(details.into_iter().flatten()).join(" · ");
+    let phone = match (&clinic.phone, &clinic.phone_url) {
+        (Some(phone), Some(url)) => format!("<br>[{phone}]({url})"),
+        (Some(phone), None) => format!("<br>{}", escape_markdown(phone)),
+        (None, _) => String::new(),
+    };
+    format!("{number}. {}<br>{details}{phone}\n", format_key_link(&clinic.name, &clinic.key))
 }

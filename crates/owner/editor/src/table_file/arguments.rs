@@ -134,7 +134,7 @@ fn read_style_element(path: &str) -> Result<String> {
     Ok(format!("<style>{}</style>", text.trim_start_matches('\u{FEFF}').trim()))
 }
 
-fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
+pub(crate) fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
     match text.as_bytes() {
         b"\\t" | b"tab" => Ok(b'\t'),
         &[delimiter] if !b"\"\r\n ".contains(&delimiter) => Ok(delimiter),
