@@ -80,5 +80,7 @@ A model that had not written these features used them in both browsers.
 | Chromium cut a wide table at the paper's edge | The font scales with the paper. On A4, both browsers printed all 1,193 cells of tables with 3, 13 and 20 columns | Wrapping inside cells, which splits `1000` |
 | Fixed-width text, and a cell wider than the screen, were cut without a blur | Their cells, or words, are blurred too | A blurred strip at the edge, which still leaves the first digits of a number readable |
 | Tab rows stood below the wrong heading of spaces | Columns of spaces make every tab ambiguous | |
-| `793-8701 793-8702` and `3347938701.0` were dialled as one number | A closed grammar, and a limit on digits | A numbering plan, which needs each clinic's country. Without it, a short extension after a space is still dialled |
-| A position that was accurate to 150 km gave "4.1 mi" | The same lookup, with a warning | No lookup, which would show operators the accuracy |
+| `793-8701 793-8702` and `3347938701.0` were dialled as one number | Only a cell of a declared `--phone-format` is a link | A closed grammar with a limit on digits (commit 0cfbd670), which still dialled `793 8701 204`. A numbering plan, which needs each clinic's country |
+| A position that was accurate to 150 km gave "4.1 mi" | The same lookup, and no list if the accuracy is worse than 5 km | No lookup, which would show operators the accuracy. A warning above the wrong list |
+| A clinic at the centre of its postcode was "0.0 mi" away | Its postcode, and a rounded distance from one unit on | "≈0.0 mi", which still claims that the clinic is next door |
+| ZIP codes lost their leading zero in a spreadsheet | A refusal, until `--postcode-digits` declares the length | A warning, which leaves those readers without a list |
