@@ -103,7 +103,7 @@ describe("the layout of a guide", () => {
     const hasStackedRows = async () => (await getTab().reader.listTexts(".stack")).length > 0;
 
     test("follows the source in generated lines, titles and tables", async () => {
-      for (const { key, direction, lines, titleParts, table, title, value, format } of LAYOUTS) {
+      for (const { key, direction, lines, titleParts, table, title, value, format, hasTabs } of LAYOUTS) {
         const glyphs = await drawGlyphs({ title, value, format });
         let previousLine: Glyph[] = [];
         for (const parts of lines) {
@@ -114,7 +114,7 @@ describe("the layout of a guide", () => {
           previousLine = line;
         }
         const tableGlyphs = glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1);
-        assertGrid(tableGlyphs, table, direction, key, await hasStackedRows());
+        assertGrid(tableGlyphs, table, direction, key, hasTabs && (await hasStackedRows()));
         assertLineOrder(await listGlyphs(getTab().reader, "#guide-title"), titleParts, direction, `title of ${key}`);
       }
     });

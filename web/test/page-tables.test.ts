@@ -104,6 +104,10 @@ describe("a table that is wider than the screen", () => {
 |Methylprednisolone|250 mg|Sulfamethoxazoletrimethoprims|1 g|2 g|\n|Hydrocortisone|5 mg|480 mg|3 g|4 g|`;
       await getTab().drawRecord({ value, format: "markdown" }, 360);
       assert.deepEqual(await listUnreadableCells(getTab(), 40), []);
+      // A cell that is almost as wide as the screen is wholly in view at too few positions, so only its words are blurred.
+      const row = `${"x".repeat(10)}  Take at most 4000 mg in any 24 hours  ${"x".repeat(20)}\n`;
+      await getTab().drawRecord({ value: `<pre>${row}</pre>`, format: "html" }, 300);
+      assert.deepEqual(await getTab().reader.listTexts(".cell.clipped"), ["x".repeat(20)]);
     });
 
     test("blurs the word at which a cell that is wider than the screen is cut", async () => {

@@ -49,7 +49,7 @@ export function fitContent(root: HTMLElement, messages: RendererMessages): void 
       block.before(createElement("p", { className: "scroll-notice", dir: "auto" }, [messages.scrollNotice]));
     }
     for (const region of regions.filter(canKeepFirstColumn)) region.classList.add("sticky");
-    splitWideCells(blocks);
+    splitWideCells(blocks.filter(isOverflowing));
     markClippedCells(blocks);
     // Paper cannot scroll, so the rules for print scale a block from this width to that of the page.
     const remSize = Number.parseFloat(getComputedStyle(document.documentElement).fontSize);
@@ -83,11 +83,11 @@ function canKeepFirstColumn(region: HTMLElement): boolean {
   );
 }
 
-/** Gives each word an element in the cells that are too wide to be wholly in view at any position. */
+/** Gives each word an element in the cells that are too wide to come wholly into view by the arrow keys. */
 function splitWideCells(blocks: HTMLElement[]): void {
   const wideCells = blocks.flatMap((block) =>
     [...block.querySelectorAll(`${CELL_SELECTOR}, pre`)].filter(
-      (cell) => Math.max(cell.scrollWidth, cell.getBoundingClientRect().width) > block.clientWidth,
+      (cell) => Math.max(cell.scrollWidth, cell.getBoundingClientRect().width) > block.clientWidth - SCROLL_STEP_PX,
     ),
   );
   for (const cell of wideCells) splitWords(cell);
@@ -115,7 +115,8 @@ function markClippedCells(regions: HTMLElement[]): void {
         !!cover && cell.matches("tr > * + *") && measureOverlap(box, cover) > EDGE_TOLERANCE_PX;
       const isOutside = (box: DOMRect): boolean =>
         Math.max(left - box.left, box.right - left - region.clientWidth) > EDGE_TOLERANCE_PX;
-      const boxes = [...cell.getClientRects()].filter((box) => box.width <= region.clientWidth);
+      const maxWidth = region.clientWidth - (cell.querySelector(".word") ? SCROLL_STEP_PX : 0);
+      const boxes = [...cell.getClientRects()].filter((box) => box.width <= maxWidth);
       return { cell, isClipped: boxes.some((box) => isOutside(box) || isCovered(box)) };
     });
   });

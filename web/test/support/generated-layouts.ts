@@ -21,6 +21,8 @@ export interface GeneratedLayout {
   /** The first row is the header. An empty string is an empty cell. */
   table: string[][];
   format: "text" | "markdown" | "json";
+  /** Whether tabs separate the cells of the table. Only then may its rows be stacked. */
+  hasTabs: boolean;
 }
 
 const WORDS = {
@@ -121,6 +123,7 @@ export function generateLayout(seed: number): GeneratedLayout {
     key: `layout/${seed}`,
     title: joinParts(titleParts),
     value: formatText(),
+    hasTabs: tableText.includes("\t"),
     direction,
     lines,
     titleParts,
