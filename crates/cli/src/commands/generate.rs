@@ -21,6 +21,9 @@ pub enum Arguments {
         /// List only the keys that start with this text. Repeat it for several prefixes.
         #[arg(long = "source-prefix", value_name = "TEXT", allow_hyphen_values = true)]
         source_prefixes: Vec<String>,
+        /// List a record that has keywords under the first one, as in "Asthma: What are its symptoms?"
+        #[arg(long)]
+        by_keyword: bool,
         /// The start of the pages' keys. Every other record with this prefix is deleted.
         #[arg(long, value_name = "TEXT", default_value = "index/", value_parser = parse_prefix)]
         prefix: String,
@@ -43,14 +46,14 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
-        Arguments::Index { source_prefixes, prefix, import } => {
+        Arguments::Index { source_prefixes, by_keyword, prefix, import } => {
             let mut entries = Vec::new();
             let exit_code = run_editor_task(async {
                 let _progress = start_progress("Reading titles", None);
                 let scope = ScopeArguments { prefixes: source_prefixes }.to_scope()?;
                 let mut records = import.editor.create_client()?.with_listing_scope(scope).export_records().await?;
                 while let Some(record) = records.next().await? {
-                    entries.extend(TitleEntry::from_record(record));
+                    entries.extend(TitleEntry::from_record(record, by_keyword));
                 }
                 ensure!(!entries.is_empty(), "no record has a title and a key that --source-prefix selects");
                 Ok(())

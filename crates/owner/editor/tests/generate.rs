@@ -44,14 +44,8 @@ fn list_links(markdown: &str) -> Vec<String> {
 fn generate_index(titles: &BTreeMap<String, String>) -> Pages {
     let entries = titles.iter().filter_map(|(key, title)| {
         let (key, title, declaration) = (key.clone(), Some(title.clone()), Declaration::default());
-        TitleEntry::from_record(UserRecord {
-            key,
-            title,
-            keywords: Vec::new(),
-            rank: 0,
-            declaration,
-            value: Vec::new(),
-        })
+        let record = UserRecord { key, title, keywords: Vec::new(), rank: 0, declaration, value: Vec::new() };
+        TitleEntry::from_record(record, false)
     });
     collect_pages(generate_index_records(entries.collect(), "index/"))
 }
@@ -102,6 +96,22 @@ fn the_index_orders_titles_without_case_or_accents_and_keeps_them_as_text() {
     assert_eq!(list_leaves(&pages, "index/start"), ["d", "b", "e", "/a b", "c"]);
     let expected = "# E\n\n- [earache](/b) (b)\n- [earache](/e) (e)\n- [Éczema \\[\\*2\\*\\](x) \\<b\\>](/%2Fa%20b)\n";
     assert_eq!(pages["index/e"], expected);
+}
+
+#[test]
+fn the_index_can_list_records_under_their_first_keywords() {
+    let records = [("a", "What is gout?", &["Gout", "Arthritis"][..]), ("b", "Flu", &["Flu"]), ("c", "Why?", &[])];
+    let entries = records.into_iter().filter_map(|(key, title, keywords)| {
+        let (key, title, declaration) = (key.into(), Some(title.into()), Declaration::default());
+        let keywords = keywords.iter().map(ToString::to_string).collect();
+        TitleEntry::from_record(UserRecord { key, title, keywords, rank: 0, declaration, value: Vec::new() }, true)
+    });
+    let pages = collect_pages(generate_index_records(entries.collect(), "index/"));
+    assert_eq!(list_leaves(&pages, "index/start"), ["b", "a", "c"]);
+    assert_eq!(
+        [&pages["index/f"], &pages["index/g"]],
+        ["# F\n\n- [Flu](/b)\n", "# G\n\n- [Gout: What is gout?](/a)\n"]
+    );
 }
 
 #[test]

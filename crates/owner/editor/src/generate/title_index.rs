@@ -38,11 +38,14 @@ struct Item {
 }
 
 impl TitleEntry {
-    /// Returns `None` if `record` has no title.
-    pub fn from_record(record: UserRecord) -> Option<Self> {
+    /// Returns `None` if `record` has no title. With `uses_keyword`, its first keyword precedes a different title.
+    pub fn from_record(record: UserRecord, uses_keyword: bool) -> Option<Self> {
         let mut title = record.title.filter(|title| !title.trim().is_empty())?;
         if record.declaration.format == Some(ValueFormat::Html) {
             title = html_escape::decode_html_entities(&title).into();
+        }
+        if uses_keyword && let Some(keyword) = record.keywords.first().filter(|&keyword| *keyword != title) {
+            title = format!("{keyword}: {title}");
         }
         let folded_title = title.nfkd().filter(|&character| !is_combining_mark(character)).flat_map(char::to_lowercase);
         let sort_key = String::from_iter(folded_title.skip_while(|character| !character.is_alphanumeric()).nfc());
