@@ -97,6 +97,12 @@ pub struct TableFileArgs {
     /// Make each Markdown or HTML link that starts with URL a link to KEY_PREFIX and the rest of its path; repeatable
     #[arg(long = "link-prefix", num_args = 2, value_names = ["URL", "KEY_PREFIX"])]
     pub link_prefixes: Vec<String>,
+    /// Field with the URL of each value's page, against which its relative links are resolved
+    #[arg(long, value_name = "NAME")]
+    pub url_field: Option<String>,
+    /// Query parameter that selects no page, such as utm_source, and that --link-prefix removes; repeatable
+    #[arg(long = "ignore-link-parameter", value_name = "NAME", requires = "link_prefixes")]
+    pub ignored_link_parameters: Vec<String>,
     /// CSS to append to each HTML value: the rules of your site that strike out, hide or raise text, and `[class]{}`
     #[arg(long = "style-sheet", value_name = "FILE", value_parser = read_style_element)]
     pub style_element: Option<String>,

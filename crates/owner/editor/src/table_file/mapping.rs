@@ -77,7 +77,7 @@ impl FieldMapping {
         };
         let (hints, declaration) =
             (HintMapping::resolve(names, arguments)?, DeclarationMapping::resolve(names, arguments)?);
-        let links = LinkMapping::new(&arguments.link_prefixes)?;
+        let links = LinkMapping::resolve(names, arguments)?;
         let key_prefix = arguments.key_prefix.clone().unwrap_or_default();
         let style_element = arguments.style_element.clone();
         Ok(Self { key_field, key_prefix, title_fields, value_source, hints, declaration, links, style_element })
@@ -111,7 +111,7 @@ impl FieldMapping {
             hints: self.hints.build_hints(fields)?,
             ..Record::new([&*self.key_prefix, &key].concat(), value)
         };
-        self.links.map_links(&mut record);
+        self.links.map_links(&mut record, fields)?;
         if let Some(element) = &self.style_element
             && record.declaration.format == Some(ValueFormat::Html)
             && !record.value.ends_with(element.as_bytes())

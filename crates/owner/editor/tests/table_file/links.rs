@@ -15,7 +15,9 @@ struct Command {
 
 fn read_mapped_record(value: &str, format: &str, options: &str) -> anyhow::Result<Record> {
     let file = tempfile::NamedTempFile::with_suffix(".jsonl")?;
-    std::fs::write(&file, serde_json::json!({"key": "a", "value": value, "value_format": format}).to_string())?;
+    let url = "https://example.org/health/b/#top";
+    let row = serde_json::json!({"key": "a", "value": value, "value_format": format, "url": url, "no_url": ""});
+    std::fs::write(&file, row.to_string())?;
     let Command { arguments } = Command::try_parse_from(["import"].into_iter().chain(options.split_whitespace()))?;
     let (file, mut scanned) = (TableFile::open(file.path(), &arguments)?, None);
     file.scan(4096, |location, record| scanned = Some((location, record)))?;
@@ -62,6 +64,37 @@ fn links_to_the_site_become_links_to_keys_and_nothing_else_changes() {
     ] {
         assert_eq!(read_mapped_record(value, format, PREFIXES).unwrap().value, value.as_bytes());
     }
+}
+
+#[test]
+fn links_are_resolved_against_the_declared_page_url_and_lose_only_the_declared_parameters() {
+    let options = format!("{PREFIXES} --url-field url --ignore-link-parameter utm_source");
+    for (destination, expected) in [
+        ("https://example.org/health/a/?utm_source=x#y", "/guides/a"),
+        ("/health/a?utm_source=x&id=5&utm_sources", "/guides/a%3Fid%3D5%26utm_sources"),
+        ("../a/", "/guides/a"),
+        ("../drugs/é b", "/drugs/%C3%A9%20b"),
+        ("c", "/guides/b/c"),
+        ("../", "https://example.org/health/"),
+        ("/about?a=1&utm_source=(#x", "https://example.org/about?a=1&amp;utm_source=&#40;#x"),
+    ] {
+        for (format, value, expected) in [
+            ("html", format!("<a href=\"{destination}\">"), format!("<a href=\"{expected}\">")),
+            ("markdown", format!("[a](<{destination}>)"), format!("[a]({expected})")),
+        ] {
+            assert_eq!(
+                String::from_utf8(read_mapped_record(&value, format, &options).unwrap().value).unwrap(),
+                expected
+            );
+        }
+    }
+    for (value, field) in [("[a](#b) [c]() [d](tel:1) [e](https://other.example/../f)", "url"), ("[a](../b)", "no_url")]
+    {
+        let record = read_mapped_record(value, "markdown", &format!("{PREFIXES} --url-field {field}")).unwrap();
+        assert_eq!(record.value, value.as_bytes());
+    }
+    let error = read_mapped_record("", "html", "--url-field key").unwrap_err();
+    assert!(format!("{error:#}").contains("--url-field \"key\" is a; expected an http or https URL"), "{error:#}");
 }
 
 #[test]
