@@ -58,6 +58,15 @@ exhausted its sockets. Real readers do not share a CPU, so we did not change the
 Brief stalls of the busy host also started the shedding, and refused hundreds of lookups at a rate that had just been served. The relay
 now waits a second before it sheds such a rate.
 
+## What the fault campaign found
+
+These schedules ran at the campaign's full rate of about 1,200 lookups a second.
+
+| Fault | Refusals while five operators were available | Cause and change |
+|---|---|---|
+| Bytes from the relays to three operators are blocked (seed 142) | 6,814; 6,151 after the first change; 0 after the second | The links used up their credit, so the relay claimed an overload and readers did not go direct. We first assumed that the links were silent, but heartbeats still arrived. A heartbeat now confirms the latest request, and a link that confirms none counts as silent. |
+| Both relays pause for 4.4 s (seed 141) | 937 and 1,997; then 8 | The requests of the whole pause arrived at once and looked like a surge. They now get the grace period, and wait for credit during it. The seed still fails. |
+
 ## Shards: through an entry server, or straight from the relay
 
 An entry server opens the query, asks its peers for their parts, and pads the assembled answer. Alternatively the relay sends the sealed

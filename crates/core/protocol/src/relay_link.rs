@@ -28,7 +28,7 @@ pub const MAX_LINK_REPLY_BYTES: usize = MAX_ANSWER_BYTES + 256;
 /// Upper bound on the length of [`ReplicaStatus::key_ids`].
 pub const MAX_HELD_KEY_COUNT: usize = 8;
 
-/// Chosen by the relay, and unique on its connection.
+/// Chosen by the relay, in ascending order from one on each connection.
 pub type RequestId = u64;
 
 /// From the relay. The order of the variants is part of the wire format.
@@ -58,6 +58,8 @@ pub enum LinkReply<'a> {
         credit: u32,
         /// The time that the shares of all links need, as a percentage of the server's `max_backlog_ms`.
         backlog_percent: u8,
+        /// The id of the latest request that has arrived, or zero. It shows a path that is blocked towards the server alone.
+        received_id: RequestId,
     },
     /// Sent when the link opens, and after each change. So are the next two.
     Status(ReplicaStatus),

@@ -311,7 +311,8 @@ impl LoadController {
         let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
         self.excess_duration =
             if self.delay > start_delay { self.excess_duration + TICK_DURATION } else { Duration::ZERO };
-        let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate;
+        // After a pause of the process, which clears the ticks, the requests of the whole pause arrive at once.
+        let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate && self.ticks.len() >= 2 * RATE_TICK_COUNT;
         let is_overloaded = self.excess_duration > if is_surge { Duration::ZERO } else { self.grace_period };
         if let Some(mut capacity) = self.capacity.take().or(is_overloaded.then(|| Capacity::new(answer_rate))) {
             let target_fraction = MAX_TARGET_DELAY_FRACTION * self.admitted_fraction.sqrt();

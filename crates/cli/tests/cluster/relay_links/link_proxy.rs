@@ -110,7 +110,9 @@ impl LinkProxy {
             let faults = self.faults.lock().clone();
             match LinkReply::decode_frame(&frame)? {
                 LinkReply::Status(status) => true_status = status,
-                LinkReply::Heartbeat { credit, backlog_percent } => send_reply(&LinkReply::Heartbeat {
+                LinkReply::Heartbeat { credit, backlog_percent, .. } => send_reply(&LinkReply::Heartbeat {
+                    // An operator that drops queries would also claim to have received them.
+                    received_id: u64::MAX,
                     credit: faults.credit.unwrap_or(credit),
                     backlog_percent: faults.backlog_percent.unwrap_or(backlog_percent),
                 })?,

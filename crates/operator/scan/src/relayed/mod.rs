@@ -6,7 +6,7 @@ mod query;
 mod status;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,6 +43,7 @@ struct Link {
     credit: LinkCredit,
     replies: mpsc::Sender<Bytes>,
     silent_heartbeat_count: AtomicU32,
+    received_id: AtomicU64,
     close_token: CancellationToken,
 }
 
@@ -71,7 +72,14 @@ impl RelayService {
         let _gauge_guard = scopeguard::guard(gauge.inc(), |_| _ = gauge.dec());
         let close_token = self.dispatcher.membership.node.shutdown_token().child_token();
         let credit = self.credit_pool.add_link();
-        let link = &Link { service: self, credit, replies, silent_heartbeat_count: 0.into(), close_token };
+        let link = &Link {
+            service: self,
+            credit,
+            replies,
+            silent_heartbeat_count: 0.into(),
+            received_id: 0.into(),
+            close_token,
+        };
         // One task runs all of a link's requests, so the replies keep their order, from which the relay infers a stall. The
         // link's credit bounds this queue.
         let (requests, queued_requests) = futures::channel::mpsc::unbounded();
@@ -99,7 +107,8 @@ impl Link {
             interval.tick().await;
             let (query_cost, _) = self.service.dispatcher.local.measure_scan();
             let backlog_percent = self.credit.compute_backlog_percent(query_cost);
-            self.send_reply(&LinkReply::Heartbeat { credit: self.credit.update_grant(query_cost), backlog_percent });
+            let (credit, received_id) = (self.credit.update_grant(query_cost), self.received_id.load(Relaxed));
+            self.send_reply(&LinkReply::Heartbeat { credit, backlog_percent, received_id });
             status_sender.send_changes(&self.service, |reply| self.send_reply(reply));
         }
     }
@@ -108,7 +117,11 @@ impl Link {
     fn accept_request(&self, frame: Bytes) -> Result<Option<BoxFuture<'_, ()>>, BoxError> {
         self.silent_heartbeat_count.store(0, Relaxed);
         let Dispatcher { metrics, local, .. } = &*self.service.dispatcher;
-        match decode(&frame)? {
+        let request = decode(&frame)?;
+        if let LinkRequest::Query { id, .. } | LinkRequest::Metadata { id, .. } = request {
+            self.received_id.store(id, Relaxed);
+        }
+        match request {
             LinkRequest::KeepAlive => Ok(None),
             LinkRequest::Query { id, context, is_resend, sealed } => {
                 // Nothing is spent on a query beyond the credit, not even its decryption.

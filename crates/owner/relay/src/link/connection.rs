@@ -111,10 +111,25 @@ impl Link {
         let Some(mut state) = self.lock_state() else { return 0 };
         state.missed_heartbeat_count += 1;
         if state.missed_heartbeat_count == MAX_MISSED_HEARTBEAT_COUNT + 1 {
-            state.pending_queries.values().for_each(|query| _ = query.events.send((query.tag, QueryEvent::Silent)));
-            self.changes.notify_one();
+            self.report_silence(&state);
         }
         state.missed_heartbeat_count
+    }
+
+    fn record_received_id(&self, state: &mut LinkState, received_id: RequestId) {
+        let was_silent = state.is_silent();
+        let is_blocked = received_id == state.received_id && received_id < state.last_request_id;
+        state.unconfirmed_heartbeat_count =
+            if is_blocked { state.unconfirmed_heartbeat_count.saturating_add(1) } else { 0 };
+        state.received_id = received_id;
+        if state.is_silent() && !was_silent {
+            self.report_silence(state);
+        }
+    }
+
+    fn report_silence(&self, state: &LinkState) {
+        state.pending_queries.values().for_each(|query| _ = query.events.send((query.tag, QueryEvent::Silent)));
+        self.changes.notify_one();
     }
 
     fn handle_frame(self: &Arc<Self>, frame: Bytes, root: &RootState) -> Result<(), BoxError> {
@@ -125,8 +140,9 @@ impl Link {
         }
         state.missed_heartbeat_count = 0;
         match reply {
-            LinkReply::Heartbeat { credit, backlog_percent } => {
-                (state.credit, state.backlog_percent) = (credit.min(MAX_CREDIT), backlog_percent)
+            LinkReply::Heartbeat { credit, backlog_percent, received_id } => {
+                (state.credit, state.backlog_percent) = (credit.min(MAX_CREDIT), backlog_percent);
+                self.record_received_id(&mut state, received_id);
             }
             LinkReply::Status(status) => state.status = status,
             LinkReply::Key(key) => state.announced_key = Some(key),
@@ -240,6 +256,26 @@ mod tests {
         let events = std::iter::from_fn(|| received_events.try_recv().ok());
         let overtaken_tags = events.filter_map(|(tag, event)| matches!(event, QueryEvent::Overtaken).then_some(tag));
         assert_eq!((Vec::from_iter(overtaken_tags), get_backlog()), (Vec::from_iter(0..8), 0));
+    }
+
+    #[test]
+    fn a_replica_whose_heartbeats_confirm_no_request_is_silent_until_one_does() {
+        let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(1 << 20)));
+        let ((requests, _frames), (events, mut received_events)) = (mpsc::channel(1000), mpsc::unbounded_channel());
+        link.open_link(&requests);
+        let is_silent_after = |heartbeat_count, received_id| {
+            let mut state = link.lock_state().unwrap();
+            (0..heartbeat_count).for_each(|_| link.record_received_id(&mut state, received_id));
+            state.is_silent()
+        };
+        assert!(!is_silent_after(100, 0));
+        (0..2).for_each(|tag| _ = link.send_query(create_query(None, &events, tag), Instant::now()));
+        // The initial latency of 50 ms allows two more heartbeats.
+        assert_eq!(
+            [(6, 0), (1, 0), (1, 1), (100, 2)].map(|(count, id)| is_silent_after(count, id)),
+            [false, true, false, false]
+        );
+        assert!(matches!(received_events.try_recv(), Ok((_, QueryEvent::Silent))));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{MetadataReply, MetadataRequest};
-use tpir_protocol::relay_link::{LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
+use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
 use tpir_protocol::sealing::{AnnouncedKey, PadNonce, QueryContext, SealedQuery};
 use tpir_server_runtime::LoadController;
 use tpir_table::{MatrixId, PerMatrix};
@@ -43,7 +43,7 @@ pub(crate) enum QueryEvent {
     Refused(LinkRefusal),
     /// The link has closed, so no reply will come.
     Lost,
-    /// The replica has missed its heartbeats. A reply may still follow.
+    /// The replica has missed its heartbeats, or they confirm no request. A reply may still follow.
     Silent,
     /// The replica has answered a later query. A reply may still follow.
     Overtaken,
@@ -72,6 +72,9 @@ pub(crate) struct LinkState {
     /// The part of `pending_share_count` that each public client holds. No entry is zero.
     client_share_counts: HashMap<ClientId, u32>,
     missed_heartbeat_count: u32,
+    /// The latest request that the replica has confirmed, and the heartbeats since then that should have confirmed another.
+    received_id: RequestId,
+    unconfirmed_heartbeat_count: u32,
     avoidance: Avoidance,
     requests: mpsc::Sender<Bytes>,
     last_request_id: RequestId,
@@ -166,10 +169,10 @@ impl Link {
         state: &mut LinkState,
         create_request: impl FnOnce(RequestId) -> LinkRequest<'a>,
     ) -> Option<RequestId> {
-        state.last_request_id += 1;
-        let bytes = encode(&create_request(state.last_request_id));
+        let bytes = encode(&create_request(state.last_request_id + 1));
         let permit = self.queue_permits.clone().try_acquire_many_owned(bytes.len().try_into().ok()?).ok()?;
         state.requests.try_send(Bytes::from_owner(QueuedRequest { bytes, _permit: permit })).ok()?;
+        state.last_request_id += 1;
         Some(state.last_request_id)
     }
 }
@@ -185,6 +188,8 @@ impl LinkState {
             pending_share_count: 0,
             client_share_counts: HashMap::new(),
             missed_heartbeat_count: 0,
+            received_id: 0,
+            unconfirmed_heartbeat_count: 0,
             avoidance: Avoidance::default(),
             requests,
             last_request_id: 0,
@@ -194,8 +199,11 @@ impl LinkState {
         }
     }
 
+    /// Returns whether the path from the replica, or the one to it, has carried nothing for 100 ms beyond a round trip.
     pub fn is_silent(&self) -> bool {
+        let round_trip_count = self.latencies.records.get_min().div_duration_f64(HEARTBEAT_INTERVAL).ceil() as u32;
         self.missed_heartbeat_count > MAX_MISSED_HEARTBEAT_COUNT
+            || self.unconfirmed_heartbeat_count > MAX_MISSED_HEARTBEAT_COUNT + round_trip_count
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {

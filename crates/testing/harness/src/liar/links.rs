@@ -131,7 +131,9 @@ impl LyingLink {
             }
             (Lie::FalseRefusals, &Metadata { id, .. }) => encode(&Metadata { id, reply: Err(choose_refusal()) }),
             (Lie::FalseOverload, &Answer { id, .. }) => encode(&Refused { id, refusal: Refusal::Overloaded.into() }),
-            (Lie::FalseMinPriority, Heartbeat { .. }) => encode(&Heartbeat { credit: 0, backlog_percent: u8::MAX }),
+            (Lie::FalseMinPriority, Heartbeat { .. }) => {
+                encode(&Heartbeat { credit: 0, backlog_percent: u8::MAX, received_id: u64::MAX })
+            }
             (Lie::MalformedReplies, Answer { .. }) if rand::random() => {
                 modify_answer(&|answer| answer.truncate(rand::random_range(..answer.len())))
             }
@@ -141,7 +143,7 @@ impl LyingLink {
                 let answer =
                     Bytes::from(encode(&Answer { id: RequestId::MAX, nonce: [0; 16], padded_answers: PADDING }));
                 (0..UNSOLICITED_ANSWER_COUNT).for_each(|_| self.send_false_frame(answer.clone()));
-                encode(&Heartbeat { credit: u32::MAX, backlog_percent: 0 })
+                encode(&Heartbeat { credit: u32::MAX, backlog_percent: 0, received_id: u64::MAX })
             }
             (Lie::Silence | Lie::EndlessReplies, Answer { .. } | Metadata { .. }) => {
                 self.liar.record_message();
@@ -155,6 +157,11 @@ impl LyingLink {
                     _ = link.replies.try_send(frame);
                 });
                 return Ok(());
+            }
+            // The scan server does not see the queries that this liar answers itself.
+            (Lie::StaleAnswers, &Heartbeat { credit, backlog_percent, .. }) => {
+                let heartbeat = Heartbeat { credit, backlog_percent, received_id: RequestId::MAX };
+                return Ok(self.replies.try_send(encode(&heartbeat).into())?);
             }
             _ => return Ok(self.replies.try_send(frame.clone())?),
         };
