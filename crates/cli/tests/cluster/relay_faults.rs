@@ -43,7 +43,10 @@ fn edits_searches_and_lookups_go_through_the_relays_unless_the_reader_skips_them
     assert_eq!(fixture.run_command(&format!("get asthma --config relayed.toml --min-version {version}")), b"inhaler");
     fixture.assert_exit_code("get absent --config relayed.toml", 1);
     wait_until("the search finds the edit", || {
-        fixture.run_json_command("search asthma --config relayed.toml")["hits"][0]["key"] == "asthma"
+        // The other relay may still offer the version before the edit, where the search has no hit.
+        let output = fixture.create_command("search asthma --config relayed.toml --json").output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["hits"][0]["key"] == "asthma"
     });
 
     let count_relayed = || sum_over_role(&fixture, Role::Relay, "tpir_relay_queries_total", "answered");
