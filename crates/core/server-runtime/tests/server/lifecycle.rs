@@ -66,7 +66,7 @@ async fn plaintext_listener_is_loopback_only_and_allows_any_origin() {
     wait_until("the plaintext listener is open", || TcpStream::connect(address).is_ok());
     let response = fetch_http(address, "/peer").unwrap();
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
-    assert_eq!(response.headers()["access-control-expose-headers"], "tpir-advice");
+    assert_eq!(response.headers()["access-control-expose-headers"], "tpir-advice,tpir-parts");
     assert_eq!(response.body(), "an anonymous client");
 }
 
