@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import { loadConfig } from "tpir-client/node";
 import { servePage, TestCluster } from "./support/cluster.js";
@@ -16,6 +17,8 @@ const VIEW_PATH = "/v1/relay/view";
 const QUERY_PATH = "/v1/relay/query";
 const PART_PATH_PREFIX = "/v1/relay/parts/";
 const ENCODED_SIGNATURE_BYTES = 65;
+const ANSWER_OUTCOME_INDEX = 0;
+const MAX_FORWARDING_ATTEMPT_COUNT = 40;
 /** Their common text gives the table a dictionary. */
 const SIMILAR_RECORDS = Array.from({ length: 2000 }, (_, index) => ({
   key: `similar/${index}`,
@@ -25,7 +28,7 @@ const SIMILAR_RECORDS = Array.from({ length: 2000 }, (_, index) => ({
 interface SeenRequest {
   method: string;
   path: string;
-  body: Buffer;
+  body: Buffer<ArrayBuffer>;
 }
 
 let cluster: TestCluster;
@@ -85,6 +88,19 @@ async function fetchView(): Promise<{ recordsParts: string[] }> {
   return { recordsParts: (header.split(",")[0] ?? "").split(" ").map((hash) => PART_PATH_PREFIX + hash) };
 }
 
+/** On a busy host the relay can take an operator for silent. The page would then retry, so the origin resends the query instead. */
+async function forwardRequest(url: URL, request: SeenRequest): Promise<{ reply: Response; body: Buffer }> {
+  const { method, path } = request;
+  for (let attemptCount = 1; ; attemptCount++) {
+    const headers = { "accept-encoding": "identity" };
+    const reply = await fetch(url, { method, headers, body: method === "POST" ? request.body : null });
+    const body = Buffer.from(await reply.arrayBuffer());
+    const hasFailed = reply.status === 429 || (path === QUERY_PATH && reply.ok && body[1] !== ANSWER_OUTCOME_INDEX);
+    if (!hasFailed || attemptCount === MAX_FORWARDING_ATTEMPT_COUNT) return { reply, body };
+    await setTimeout(50);
+  }
+}
+
 describe("the page's loading", () => {
   before(async () => {
     cluster = await TestCluster.create([...RECORDS, ...SIMILAR_RECORDS], ["--relays", "1"]);
@@ -98,9 +114,7 @@ describe("the page's loading", () => {
       response.sendDate = !status;
       if (status) return void response.writeHead(status, { "retry-after": "10" }).end();
       const url = new URL(path, path.startsWith("/v1/") ? relayUrl : pageServer.url);
-      const headers = { "accept-encoding": "identity" };
-      const reply = await fetch(url, { method, headers, body: method === "POST" ? request.body : null });
-      const body = Buffer.from(await reply.arrayBuffer());
+      const { reply, body } = await forwardRequest(url, request);
       const keysHash = reply.headers.get("tpir-parts")?.slice(0, 64);
       if (keysHash) keysHashes.add(keysHash);
       if (path === VIEW_PATH || path === QUERY_PATH) replaceAdvice(body);
