@@ -43,8 +43,21 @@ does that work itself. It is the real client, so it shares no verified signature
 | ML-KEM from AWS-LC | Not built. In the profile, its encapsulation in TLS took as long as that of `ml-kem`, and it cannot reproduce the test vectors |
 | One I/O thread and one scan thread for each server, as in the prototype | The gains were those of ordered answers and of a longer pass, which the changes above keep |
 
+## The result
+
+On an idle host the peak is 1.9 times that of 2dfb180 with GFNI, and 1.4 times without. [The performance page](../docs/performance.md#relays)
+has the runs. With all 32 vCPUs busy, a lookup took 5.3 ms, of which scan servers and relays took 2.47. On twelve of those vCPUs it had taken 3.0 to 4.2 ms,
+and the ratio had been about 2.5. We infer that two vCPUs share a core; the host does not say so. Even servers that cost nothing would leave the
+generator's 2.65 ms, and so at most 12,000 lookups a second.
+
+With 28 scan servers and `avx2`, 2,046 a second had a p99 of 145 ms and 2,162 was refused in part. By reading, the backlog then brings in a second
+replica, which on a shared host only takes cores from the first.
+
+K25 is not explained. At 7,000 warm direct lookups a second on twelve cores, neither the CPU time nor the p99 of each second rose over 60 s.
+
 ## Wrong guesses
 
+- That CPU times from part of a host would predict those of the whole host.
 - That the scan used six cores at every rate because small batches are bound by memory. The pacer spent a quarter of its share on purpose.
 - That the assembly of AWS-LC would halve the cost of a signature. It saves a fifth.
 - That a build without LTO could stand in for a release. The kernel lost its inlining, and took half as long again.
