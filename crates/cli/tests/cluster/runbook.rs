@@ -39,7 +39,8 @@ fn rolling_restart_of_every_role_fails_no_request() {
 
 #[test]
 fn added_scan_replica_receives_queries_and_drains() {
-    let fixture = Fixture::with_synthetic_cluster("");
+    // Relays leave a second replica idle under a light load.
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
     // Every lookup now needs operator 1.
     fixture.kill_operators(&[6, 7]);
     let [listen, metrics_listen] = [100, 101].map(|index| fixture.ports.get_address(index));
