@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from histograms import reduce_history
+from histograms import reduce_history, summarize_phases
 from host import Host, is_node_ready
 from processes import sleep_until, wait_until
 from results import RunParameters
@@ -134,6 +134,7 @@ class Execution:
         tallies = {second: tally.to_json() for second, tally in reduce_history(history_path).items()}
         edit_count = report["edits"]["acknowledged"]
         self.record_entry("load", {**fields, "violations": violation_count, "edits": edit_count, "tallies": tallies})
+        self.record_entry("phases", summarize_phases(history_path, self.timeline.event))
         if not violation_count:
             history_path.unlink()
 

@@ -1,7 +1,9 @@
 """Latency histograms for each second. A history is too large to fetch, so each generator reduces its own."""
 
+import itertools
 import json
 import math
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -10,6 +12,8 @@ from typing import Any
 
 # Every target is a bucket's upper bound, so rounding up never changes a verdict.
 BUCKET_WIDTHS_MS = {20: 1, 500: 5, 2000: 50, math.inf: 250}
+# From a lookup's scheduled time to its start, its first relayed query, the last reply, and its end.
+PHASES = ("start delay", "connection, view and sealing", "query", "decoding")
 
 
 @dataclass
@@ -67,6 +71,21 @@ def compute_quantile(histogram: Counter[int], quantile: float, infinite_count: i
 def find_bucket(duration_us: int) -> int:
     width_ms = next(width_ms for limit_ms, width_ms in BUCKET_WIDTHS_MS.items() if duration_us <= limit_ms * 1000)
     return math.ceil(duration_us / 1000 / width_ms) * width_ms
+
+
+def summarize_phases(path: Path, seconds: range) -> dict[int, list[int]]:
+    """Maps each latency bucket to its number of relayed answers in `seconds`, and their total us in each of `PHASES`."""
+    totals: dict[int, list[int]] = defaultdict(lambda: [0] * (1 + len(PHASES)))
+    with path.open() as history:
+        for entry in map(json.loads, history):
+            lookup = entry.get("lookup", {})
+            queries = lookup.get("relayed_queries")
+            if queries and "answered" in lookup["outcome"] and lookup["scheduled_us"] // 10**6 in seconds:
+                times = [lookup["scheduled_us"], lookup["started_us"], *queries.values(), lookup["finished_us"]]
+                durations = [end - start for start, end in itertools.pairwise(times)]
+                bucket = totals[find_bucket(max(0, sum(durations)))]
+                bucket[:] = map(operator.add, bucket, [1, *durations])
+    return totals
 
 
 def reduce_history(path: Path) -> dict[int, Tally]:

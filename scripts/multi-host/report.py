@@ -3,6 +3,7 @@
 from collections import Counter
 from pathlib import Path
 
+from breakdown import print_hosts, print_phases
 from results import Measurement, RunResult, load_runs
 from scenarios import SCENARIOS
 from targets import Condition, find_peak
@@ -129,7 +130,9 @@ def print_run(run: RunResult, has_details: bool) -> str:
     for line in defects + [example for load in loads for example in load["examples"]]:
         print(f"  {line}")
     print_resources(run, measurement)
+    print_phases(run, exclusions)
     if has_details:
+        print_hosts(run)
         print_details(run, measurement)
     return "violation" if any(load["violations"] for load in loads) else "invalid" if defects else verdict
 

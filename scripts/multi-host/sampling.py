@@ -13,18 +13,19 @@ from processes import sleep_until
 from topology import PUBLISHER_PORT
 
 # Indices among the numbers of a CPU's line in /proc/stat.
-BUSY_INDICES, STOLEN_INDEX = (0, 1, 2, 5, 6), 7
+STATE_INDICES = {"host": (0, 1, 2, 5, 6), "kernel": (2, 5, 6), "disk": (4,), "stolen": (7,)}
 CONNECT_TIMEOUT_SECONDS = 0.5
+COUNTER_PATTERN = r"^tpir_(\w+)_(?:total|bucket)\{(.*)\} (\d+)$"
 
 
 def read_cpu_seconds(host: Host) -> dict[tuple[str, int], float]:
-    """Returns the CPU time of each process by its role and id, and the totals `host` and `stolen` with id 0."""
+    """Returns the CPU time of each process by its role and id, and the totals of `STATE_INDICES` with id 0."""
     names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
     rows = [fields[1:] for fields in map(str.split, Path("/proc/stat").read_text().splitlines()) if fields[0] in names]
     ticks_per_second = os.sysconf("SC_CLK_TCK")
     seconds = {(process.role, process.pid): process.cpu_seconds for process in host.processes.list_processes().values()}
-    seconds["host", 0] = sum(int(row[index]) for row in rows for index in BUSY_INDICES) / ticks_per_second
-    seconds["stolen", 0] = sum(int(row[STOLEN_INDEX]) for row in rows) / ticks_per_second
+    for state, indices in STATE_INDICES.items():
+        seconds[state, 0] = sum(int(row[index]) for row in rows for index in indices) / ticks_per_second
     return seconds
 
 
@@ -50,11 +51,11 @@ def sample_host(host: Host, start_at: int, seconds: int, checks_network: bool) -
 
 
 def read_counters(host: Host) -> Counter[str]:
-    """Returns the counters of the host's relay or scan servers, without the labels that name the node."""
+    """Returns the counters and histogram buckets of the host's relay or scan servers, without the labels that name the node."""
     counters: Counter[str] = Counter()
     for node in host.nodes:
         page = fetch_monitoring_page(node, "/metrics") if node.role in ("relay", "scan") else None
-        for name, labels, value in re.findall(r"^tpir_(\w+)_total\{(.*)\} (\d+)$", page or "", re.MULTILINE):
+        for name, labels, value in re.findall(COUNTER_PATTERN, page or "", re.MULTILINE):
             values = [
                 value for label, value in re.findall(r'(\w+)="(.*?)"', labels) if label not in ("role", "operator")
             ]

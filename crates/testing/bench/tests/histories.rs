@@ -25,6 +25,7 @@ fn create_answer(client: u64, second: u64, version: u64, content: Content) -> Lo
         started_us: scheduled_us,
         finished_us: scheduled_us + 10_000,
         attempt_count: 1,
+        relayed_queries: None,
         outcome: LookupOutcome::Answered { version, content },
     }
 }

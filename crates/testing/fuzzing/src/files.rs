@@ -79,6 +79,7 @@ fn create_bench_seeds() -> Vec<Vec<u8>> {
         is_cold: true,
         scheduled_us,
         started_us: 1,
+        relayed_queries: None,
         finished_us,
         attempt_count: 1,
         outcome,

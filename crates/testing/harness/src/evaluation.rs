@@ -169,6 +169,7 @@ mod tests {
             started_us,
             finished_us,
             attempt_count: 1,
+            relayed_queries: None,
             outcome,
         }
     }

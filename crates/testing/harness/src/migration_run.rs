@@ -124,7 +124,17 @@ async fn read_used_keys(cluster: &TestCluster, history: &History) -> Result<Vec<
             }
         };
         let (scheduled_us, finished_us) = (started_us, get_time_us());
-        Lookup { client, key, is_cold: false, scheduled_us, started_us, finished_us, attempt_count, outcome }
+        Lookup {
+            client,
+            key,
+            is_cold: false,
+            scheduled_us,
+            started_us,
+            finished_us,
+            attempt_count,
+            outcome,
+            relayed_queries: None,
+        }
     };
     let keys = history.edits.iter().map(|edit| &edit.key).chain(history.initial_contents.keys());
     let keys = BTreeSet::from_iter(keys.cloned());

@@ -70,6 +70,7 @@ pub async fn run_searches(
             started_us,
             finished_us: clock.get_time_us(),
             attempt_count: 1,
+            relayed_queries: None,
             outcome,
         });
     }

@@ -68,6 +68,9 @@ pub struct Lookup {
     pub finished_us: u64,
     pub attempt_count: u32,
     pub outcome: LookupOutcome,
+    /// From the start of a generated cold lookup's first relayed query to the reply to its last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relayed_queries: Option<Interval>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

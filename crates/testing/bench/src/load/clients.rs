@@ -7,6 +7,7 @@ use tpir_client::{Client, ClientFactory, ClientOptions, EndpointPolicy, Outcome,
 use tpir_transport::Traffic;
 
 use super::browser::BrowserProfile;
+use super::query_timer::QueryTimer;
 use super::reply_faults::FaultyTransport;
 use super::resource_monitor::{MonitoredTransport, ResourceMonitor};
 use super::{Clock, LoadOptions};
@@ -38,8 +39,17 @@ pub struct ScheduledLookup {
 impl Connector {
     /// Returns a client with no connections or state, whose bytes are added to `traffic`.
     pub fn create_client(&self, traffic: &Arc<Traffic>, options: ClientOptions) -> Result<Client> {
+        self.create_timed_client(traffic, options, QueryTimer::new(self.clock))
+    }
+
+    pub fn create_timed_client(
+        &self,
+        traffic: &Arc<Traffic>,
+        options: ClientOptions,
+        timer: QueryTimer,
+    ) -> Result<Client> {
         let endpoint_policy = if self.options.is_browser { EndpointPolicy::Browser } else { options.endpoint_policy };
-        let mut transport = self.create_transport(traffic);
+        let mut transport = self.create_transport(traffic, timer);
         if let Some(faults) = self.options.get_injected_faults() {
             transport = Arc::new(FaultyTransport {
                 inner: transport,
@@ -57,9 +67,9 @@ impl Connector {
     }
 
     /// Returns a transport with no connections and no injected faults, whose bytes are added to `traffic`.
-    pub fn create_transport(&self, traffic: &Arc<Traffic>) -> Arc<dyn Transport> {
+    pub fn create_transport(&self, traffic: &Arc<Traffic>, query_timer: QueryTimer) -> Arc<dyn Transport> {
         let inner = create_plain_transport(&self.factory, self.browser_profile.as_ref(), traffic.clone());
-        Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone() })
+        Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone(), query_timer })
     }
 }
 
@@ -106,6 +116,16 @@ impl ScheduledLookup {
             }
         };
         let Self { client, key, is_cold, scheduled_us } = self;
-        Lookup { client, key, is_cold, scheduled_us, started_us, finished_us, attempt_count, outcome }
+        Lookup {
+            client,
+            key,
+            is_cold,
+            scheduled_us,
+            started_us,
+            finished_us,
+            attempt_count,
+            outcome,
+            relayed_queries: None,
+        }
     }
 }

@@ -97,7 +97,17 @@ impl Control {
         };
         let ScheduledLookup { client, key, is_cold, scheduled_us } = lookup;
         let finished_us = clock.get_time_us();
-        Lookup { client, key, is_cold, scheduled_us, started_us, finished_us, attempt_count: 1, outcome }
+        Lookup {
+            client,
+            key,
+            is_cold,
+            scheduled_us,
+            started_us,
+            finished_us,
+            attempt_count: 1,
+            outcome,
+            relayed_queries: None,
+        }
     }
 
     async fn exchange_messages(&self, transport: &dyn Transport) -> Option<()> {

@@ -5,8 +5,10 @@ use rand::RngExt;
 use tpir_client::{ClientOptions, EndpointPolicy};
 
 use super::clock::generate_arrivals;
+use super::query_timer::QueryTimer;
 use super::worker::Worker;
 use super::{Generator, ScheduledLookup};
+use crate::history::Lookup;
 
 /// Starts this worker's `1 / thread_count` of each stage's lookups.
 pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thread_count: usize) -> Result<()> {
@@ -25,8 +27,9 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
             if !generator.wait_until(scheduled_us).await {
                 return Ok(());
             }
+            let timer = QueryTimer::new(connector.clock);
             if let Some(control) = control {
-                let transport = connector.create_transport(&connector.cold_traffic);
+                let transport = connector.create_transport(&connector.cold_traffic, timer);
                 let client = client_ids.next().expect("the range is unbounded");
                 let lookup = ScheduledLookup { client, key: String::new(), is_cold: true, scheduled_us };
                 worker.spawn_operation(control.clone().run_exchange(
@@ -40,7 +43,7 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
             let is_cold = rng.random_bool(options.cold_share);
             let (id, client) = if is_cold {
                 let id = client_ids.next().expect("the range is unbounded");
-                (id, connector.create_client(&connector.cold_traffic, ClientOptions::default())?)
+                (id, connector.create_timed_client(&connector.cold_traffic, ClientOptions::default(), timer.clone())?)
             } else {
                 let warm_clients =
                     if rng.random_bool(options.sticky_share) { &sticky_clients } else { &spread_clients };
@@ -49,7 +52,13 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
             let create_lookup = |key| ScheduledLookup { client: id, key, is_cold, scheduled_us };
             match titles.choose_title(&mut rng) {
                 Some((key, title)) => worker.spawn_visit(client, create_lookup(key), title),
-                None => worker.spawn_lookup(client, create_lookup(keys.sample_lookup_key(&mut rng))),
+                None => {
+                    let (lookup, clock) = (create_lookup(keys.sample_lookup_key(&mut rng)), connector.clock);
+                    worker.spawn_operation(async move {
+                        let lookup = lookup.run_lookup(&client, clock).await;
+                        Lookup { relayed_queries: timer.get_interval(), ..lookup }
+                    });
+                }
             }
         }
     }

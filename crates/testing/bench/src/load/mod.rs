@@ -13,6 +13,7 @@ mod listing;
 mod lookup_load;
 pub mod options;
 mod prefault;
+mod query_timer;
 mod reply_faults;
 mod resource_monitor;
 mod trace_file;

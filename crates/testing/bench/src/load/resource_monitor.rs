@@ -14,7 +14,10 @@ use tokio_util::sync::CancellationToken;
 use tpir_client::{Transport, TransportReply, Trust};
 use tpir_pir::OperatorId;
 use tpir_protocol::lookup::QUERY_PATH;
+use tpir_protocol::relay::RELAYED_QUERY_PATH;
 use tpir_transport::NetError;
+
+use super::query_timer::QueryTimer;
 
 pub(super) struct ResourceMonitor {
     /// The queries sent straight to an operator since the last usage sample.
@@ -27,6 +30,7 @@ pub(super) struct ResourceMonitor {
 pub(super) struct MonitoredTransport {
     pub inner: Box<dyn Transport>,
     pub monitor: Arc<ResourceMonitor>,
+    pub query_timer: QueryTimer,
 }
 
 impl ResourceMonitor {
@@ -82,8 +86,10 @@ impl Transport for MonitoredTransport {
         request: http::Request<Bytes>,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        let is_query = request.uri().path().ends_with(RELAYED_QUERY_PATH);
         let reply = self.inner.fetch_from_relay(base_url, request, max_reply_bytes);
-        Box::pin(reply.inspect_err(|error| self.monitor.record_error(error)))
+        let reply = reply.inspect_err(|error| self.monitor.record_error(error));
+        if is_query { Box::pin(self.query_timer.time_query(reply)) } else { Box::pin(reply) }
     }
 
     fn count_relay_bytes(&self, base_url: &str) -> u64 {
