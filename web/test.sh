@@ -17,4 +17,4 @@ fi
 [[ $mode == run ]] || cargo build
 
 cd web
-node --import tsx --test --test-concurrency=3 test/*.test.ts
+node --import tsx --test --test-concurrency=3 --test-reporter=./test/support/reporter.js test/*.test.ts

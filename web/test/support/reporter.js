@@ -1,0 +1,43 @@
+// A reporter for `node --test`. It prints one line for each top-level suite, and ends with each failure and its error.
+// It is JavaScript because Node.js 20 loads a reporter without the loader of `--import`.
+
+import { relative } from "node:path";
+import { inspect } from "node:util";
+
+/**
+ * Omits the runner's wrapper around `error`, and the stack frames of Node.js and of packages.
+ * @param {Error} error
+ * @returns {string}
+ */
+function formatError(error) {
+  const cause = error.cause ?? error;
+  const lines = (typeof cause === "string" ? cause : inspect(cause, { breakLength: 200 })).split("\n");
+  return lines.filter((line) => !/^\s+at .*(node:|node_modules)/.test(line)).join("\n");
+}
+
+/**
+ * @param {AsyncIterable<import("node:test/reporters").TestEvent>} events
+ * @returns {AsyncGenerator<string>}
+ */
+export default async function* reportTests(events) {
+  /** @type {string[]} */
+  const names = [];
+  const failures = [];
+  for await (const { type, data } of events) {
+    if (type === "test:start") names.splice(data.nesting, Infinity, data.name);
+    if (type === "test:stdout" || type === "test:stderr") yield data.message;
+    if (type === "test:diagnostic") yield `${data.message}\n`;
+    if (type !== "test:pass" && type !== "test:fail") continue;
+    const path = [relative(".", data.file ?? "."), ...names.slice(0, data.nesting), data.name].join(" > ");
+    if (data.nesting === 0) {
+      yield `${type === "test:pass" ? "ok" : "not ok"} ${path} (${Math.round(data.details.duration_ms / 1000)} s)\n`;
+    }
+    if (type === "test:pass") continue;
+    /** @type {Error & { failureType?: string }} */
+    const error = data.details.error;
+    // These two only repeat the failure of a child or a parent.
+    if (error.failureType === "subtestsFailed" || error.failureType === "cancelledByParent") continue;
+    failures.push(`FAILED: ${path}\n${formatError(error)}\n`);
+  }
+  yield* failures;
+}
