@@ -11,8 +11,10 @@ import { throttleProcessGroup } from "./measure/cpu-throttle.js";
 import { EmulatedLink, type LinkProfile } from "./measure/emulated-link.js";
 import { startOrigin } from "./measure/origin.js";
 import { type Sample, SCENARIOS } from "./measure/scenarios.js";
+import { Waterfall } from "./measure/waterfall.js";
 
-const USAGE = "usage: npm run measure -- CLIENT_CONFIG KEY TERM [VISIT_COUNT] [--json] [--profile NAME]...";
+const USAGE =
+  "usage: npm run measure -- CLIENT_CONFIG KEY TERM [VISIT_COUNT] [--json] [--waterfall] [--profile NAME]...";
 const NODE_LOOKUP_COUNT = 100;
 
 type Profile = LinkProfile & { cpuSlowdown: number };
@@ -33,7 +35,7 @@ const PROFILES: Record<string, Profile> = {
 };
 
 const { values: options, positionals } = parseArgs({
-  options: { json: { type: "boolean" }, profile: { type: "string", multiple: true } },
+  options: { json: { type: "boolean" }, waterfall: { type: "boolean" }, profile: { type: "string", multiple: true } },
   allowPositionals: true,
 });
 const [configFile = "", key = "", term = "", visitCount = "7"] = positionals;
@@ -89,8 +91,9 @@ async function measurePage(profile: Profile): Promise<Sample[]> {
       for (const runScenario of SCENARIOS) {
         const context = await browser.createBrowserContext();
         const page = await context.newPage();
+        const waterfall = options.waterfall ? new Waterfall(page) : undefined;
         const stopThrottle = throttleProcessGroup(browser.process()?.pid ?? NaN, profile.cpuSlowdown);
-        Object.assign(sample, await runScenario({ page, origin, link, key, term }).finally(stopThrottle));
+        Object.assign(sample, await runScenario({ page, origin, link, key, term, waterfall }).finally(stopThrottle));
         await context.close();
       }
       samples.push(sample);

@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "puppeteer-core";
 import type { EmulatedLink } from "./emulated-link.js";
 import type { Origin } from "./origin.js";
+import type { Waterfall } from "./waterfall.js";
 
 const TYPING_MS = 4000;
 const CHOOSING_MS = 4000;
@@ -19,47 +20,54 @@ export interface Visit {
   link: EmulatedLink;
   key: string;
   term: string;
+  waterfall: Waterfall | undefined;
 }
 
 export const SCENARIOS: ((visit: Visit) => Promise<Sample>)[] = [
   async (visit) => ({ ...(await openLink(visit, "link")), ...(await openLink(visit, "repeated_link")) }),
   async (visit) => {
-    // A day later the keys have been replaced, and edits have outdated the directory.
+    // A day later the keys have been replaced, and edits have outdated the directory. The dictionary has not changed.
     await visit.page.goto(`${visit.origin.url}messages.json`);
-    await visit.page.evaluate(`Promise.all(${JSON.stringify(["./", ...visit.origin.assetNames])}
-      .map(async (name) => (await fetch(name)).blob()))`);
+    await visit.page.evaluate(`(async () => {
+      const dictionaryHash = (await fetch("v1/relay/view")).headers.get("tpir-parts").split(",")[0].split(" ")[2];
+      const paths = ${JSON.stringify(["./", ...visit.origin.assetNames])};
+      if (dictionaryHash) paths.push("v1/relay/parts/" + dictionaryHash);
+      await Promise.all(paths.map(async (path) => (await fetch(path)).blob()));
+    })()`);
     return openLink(visit, "next_day_link");
   },
   searchAndTap,
 ];
 
-async function openLink({ page, origin, link, key }: Visit, name: string): Promise<Sample> {
+async function openLink({ page, origin, link, key, waterfall }: Visit, name: string): Promise<Sample> {
   await page.goto("about:blank");
   await link.disconnect();
   const { identifier } = await page.evaluateOnNewDocument(`window.guideTime = ${createWaitExpression(GUIDE_SELECTOR)}`);
   await page.goto(`${origin.url}#key=${encodeURIComponent(key)}`);
-  const durationMs = Number(await page.evaluate("guideTime")) - (link.firstConnectionTime ?? NaN);
+  const [endTime, startTime] = [Number(await page.evaluate("guideTime")), link.firstConnectionTime ?? NaN];
+  waterfall?.printInterval(name, startTime, endTime);
   await page.removeScriptToEvaluateOnNewDocument(identifier);
   await link.waitUntilIdle();
   // These include the search code, which follows the guide.
   const { up, down } = link.countBytes();
   return {
-    [`${name}_to_guide_ms`]: durationMs,
+    [`${name}_to_guide_ms`]: endTime - startTime,
     [`${name}_up_kb`]: up / 1000,
     [`${name}_down_kb`]: down / 1000,
     [`${name}_connections`]: link.connectionCount,
   };
 }
 
-async function searchAndTap({ page, origin, link, term }: Visit): Promise<Sample> {
+async function searchAndTap(visit: Visit): Promise<Sample> {
+  const { page, origin, link, term } = visit;
   await link.disconnect();
   await page.goto(origin.url);
   await sleep(TYPING_MS);
   await page.$eval("#term", (input, value) => Object.assign(input, { value }) && undefined, term);
-  const searchMs = await timeClick(page, "#search-form button", HIT_SELECTOR);
+  const searchMs = await timeClick(visit, "search", "#search-form button", HIT_SELECTOR);
   await sleep(CHOOSING_MS);
   const beforeTap = link.countBytes();
-  const tapMs = await timeClick(page, HIT_SELECTOR, GUIDE_SELECTOR);
+  const tapMs = await timeClick(visit, "tap", HIT_SELECTOR, GUIDE_SELECTOR);
   const { up, down } = link.countBytes();
   return {
     search_ms: searchMs,
@@ -71,13 +79,15 @@ async function searchAndTap({ page, origin, link, term }: Visit): Promise<Sample
   };
 }
 
-async function timeClick(page: Page, buttonSelector: string, outcomeSelector: string): Promise<number> {
+async function timeClick(visit: Visit, name: string, buttonSelector: string, outcomeSelector: string): Promise<number> {
   const expression = `(async () => {
     const [startTime, outcomeTime] = [Date.now(), ${createWaitExpression(outcomeSelector)}];
     document.querySelector("${buttonSelector}").click();
-    return await outcomeTime - startTime;
+    return [startTime, await outcomeTime];
   })()`;
-  return Number(await page.evaluate(expression));
+  const [startTime, endTime] = (await visit.page.evaluate(expression)) as [number, number];
+  visit.waterfall?.printInterval(name, startTime, endTime);
+  return endTime - startTime;
 }
 
 /** Returns the source of a promise of the `Date.now()` of the first frame that has an element matching `selector`. */
