@@ -119,7 +119,7 @@ export interface SearchFilter {
 
 export interface SearchOptions extends OperationOptions {
   filter?: SearchFilter;
-  /** Starts `prepare("get")` when the search's last reply has arrived, at a time that does not depend on the term. */
+  /** Prepares a lookup as `prepare("get")` does. The ranking waits until those requests have left, so it cannot delay them. */
   preparesGet?: boolean;
 }
 

@@ -1,17 +1,22 @@
 // The order of a visit's requests at a relay that also serves the page, and that none depends on a key or a term.
 
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import { loadConfig } from "tpir-client/node";
+import { DecoderService } from "../src/workers/decoder-service.js";
+import { FetchTransport } from "../src/workers/fetch-transport.js";
+import { initSync } from "../wasm/tpir_wasm.js";
 import { servePage, TestCluster } from "./support/cluster.js";
 import { describeInBrowsers } from "./support/deployment.js";
 import { Reader } from "./support/reader.js";
 import { KIDNEY_GUIDE, RECORDS } from "./support/records.js";
 import { startServer, type TestServer, waitUntil } from "./support/server.js";
+import { startWorkerServices } from "./support/worker-services.js";
 
 const VIEW_PATH = "/v1/relay/view";
 const QUERY_PATH = "/v1/relay/query";
@@ -57,14 +62,14 @@ function replaceAdvice(body: Buffer): void {
   body[offset + 1] = Number(acceptsEarlyMasks);
 }
 
-/** Returns the matrix and the number of operators of each `RelayedQuery`. */
+/** Returns the matrix and the number of operators of a `RelayedQuery`. */
+function describeQuery(body: Buffer): string {
+  const matrixOffset = skipVarint(body, 1) + 32;
+  return `${body[matrixOffset] ? "index" : "records"} ${body[skipVarint(body, matrixOffset + 3) + 1]}`;
+}
+
 function listQueries(): string[] {
-  return requests
-    .filter(({ path }) => path === QUERY_PATH)
-    .map(({ body }) => {
-      const matrixOffset = skipVarint(body, 1) + 32;
-      return `${body[matrixOffset] ? "index" : "records"} ${body[skipVarint(body, matrixOffset + 3) + 1]}`;
-    });
+  return requests.filter(({ path }) => path === QUERY_PATH).map(({ body }) => describeQuery(body));
 }
 
 /**
@@ -136,6 +141,35 @@ describe("the page's loading", () => {
     return "about:blank";
   };
 
+  for (const isStalled of [false, true]) {
+    test(`ranks only after the masks of the next lookup have ${isStalled ? "been cancelled" : "a reply"}`, async (context) => {
+      prepare();
+      initSync({ module: await readFile("wasm/tpir_wasm_bg.wasm") });
+      const [transport, decoder, events] = [new FetchTransport(), new DecoderService(), [] as string[]];
+      const { fetchFromRelay } = transport;
+      transport.fetchFromRelay = async (request, signal) => {
+        if (!request.body || describeQuery(Buffer.from(request.body)) !== "records 3") {
+          return fetchFromRelay(request, signal);
+        }
+        events.push("masks start");
+        await (isStalled ? once(signal, "abort") : setTimeout(200));
+        return fetchFromRelay(request, signal).finally(() => events.push("masks end"));
+      };
+      const rankTitles = decoder.rankTitles.bind(decoder);
+      decoder.rankTitles = (...parameters) => {
+        events.push("ranking");
+        return rankTitles(...parameters);
+      };
+      const config = { ...(await loadConfig(cluster.configFile)), relay_urls: [origin.url], direct_fallback: false };
+      const { network } = startWorkerServices(context, { config, sendsMasksEarly: true }, transport, decoder);
+      // This loads the records' metadata, as the page does when it starts.
+      await network.getRecord(1, "absent", 0n, { acceptsLateResult: true });
+      const options = { preparesGet: true, acceptsLateResult: true, decodingAllowanceMs: 1000 };
+      assert.equal((await network.searchTitles(1, "kidney", options)).hits[0]?.key, KIDNEY_GUIDE.key);
+      assert.deepEqual(events, ["masks start", "masks end", "ranking"]);
+    });
+  }
+
   describeInBrowsers(prepare, (getReader) => {
     /** Starts a visit with an empty cache. */
     const startVisit = async (context: TestContext, fragment = ""): Promise<Reader> => {
@@ -179,7 +213,10 @@ describe("the page's loading", () => {
           await reader.openKey(key);
           assert.equal(await reader.getText("#guide-key"), key);
         }
-        assert.deepEqual(listQueries(), ["index 3", "records 5", "index 2", "records 3", "records 2", "records 5"]);
+        const queries = listQueries();
+        // The search's masks and those of the next lookup are concurrent.
+        assert.deepEqual(queries.splice(2, 2).sort(), ["index 2", "records 3"]);
+        assert.deepEqual(queries, ["index 3", "records 5", "records 2", "records 5"]);
       }
       assert.deepEqual(traces[1], traces[0]);
     });

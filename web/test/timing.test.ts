@@ -6,18 +6,15 @@ import { open, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { type ClientConfig, createClient, loadConfig } from "tpir-client/node";
-import { ResultReceiver } from "../src/result-channel.js";
-import { RpcChannel } from "../src/rpc.js";
-import type { LookupResult, OperationOptions, SearchResults } from "../src/types.js";
-import { createDecoderHandlers, DecoderService } from "../src/workers/decoder-service.js";
+import { DecoderService } from "../src/workers/decoder-service.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
 import { LookupDriver } from "../src/workers/lookup-driver.js";
-import { NetworkService } from "../src/workers/network-service.js";
 import { StoredState } from "../src/workers/stored-state.js";
 import { sleep } from "../src/workers/timers.js";
 import { initSync, type Session } from "../wasm/tpir_wasm.js";
 import { runProgram, TestCluster } from "./support/cluster.js";
 import { waitUntil } from "./support/server.js";
+import { startWorkerServices } from "./support/worker-services.js";
 
 /** The close interval, less a margin for the delivery of the result. */
 const MIN_CLOSE_DELAY_MS = 245;
@@ -29,47 +26,23 @@ let config: ClientConfig;
 
 /** Runs both workers' services on this thread, and records the time of each query and of the close. */
 function startServices(context: TestContext, decoder = new DecoderService()) {
-  const channels = [new MessageChannel(), new MessageChannel(), new MessageChannel()] as const;
-  const [applicationChannel, decoderChannel, resultChannel] = channels;
   const record = { queryTimes: [] as number[], lastReplyTime: 0, closeTime: 0 };
   const transport = new Http2Transport();
-  const platform = {
-    createFloorStore: () => null,
-    createTransport: () => ({
-      usesBrowserUrls: false,
-      fetchFromRelay: () => assert.fail("the cluster has no relay"),
-      async postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
-        if (parameters[0].path.endsWith("/query")) record.queryTimes.push(performance.now());
-        const reply = await transport.postRequest(...parameters);
-        record.lastReplyTime = performance.now();
-        return reply;
-      },
-      close() {
-        record.closeTime = performance.now();
-      },
-    }),
+  context.after(() => transport.close());
+  const recordingTransport = {
+    usesBrowserUrls: false,
+    fetchFromRelay: () => assert.fail("the cluster has no relay"),
+    async postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
+      if (parameters[0].path.endsWith("/query")) record.queryTimes.push(performance.now());
+      const reply = await transport.postRequest(...parameters);
+      record.lastReplyTime = performance.now();
+      return reply;
+    },
+    close() {
+      record.closeTime = performance.now();
+    },
   };
-  new RpcChannel(decoderChannel.port2, createDecoderHandlers(decoder, resultChannel.port2));
-  const service = new NetworkService(platform, applicationChannel.port1, decoderChannel.port1);
-  void service.addClient(1, { config, timeoutMs: undefined, floorLocation: "memory" });
-  context.after(() => {
-    transport.close();
-    for (const channel of channels) channel.port1.close();
-  });
-  const results = new ResultReceiver(resultChannel.port1);
-  let operationId = 0;
-  const network = {
-    getRecord: (clientId: number, key: string, minVersion: bigint, options?: OperationOptions) =>
-      results.receiveResult<LookupResult>(++operationId, () =>
-        service.getRecord(clientId, key, minVersion, { operationId, ...options }),
-      ),
-    searchTitles: (clientId: number, term: string, options?: OperationOptions) =>
-      results.receiveResult<SearchResults>(++operationId, () =>
-        service.searchTitles(clientId, term, { operationId, ...options }),
-      ),
-    closeClient: (clientId: number) => service.closeClient(clientId),
-  };
-  return { network, record, decoderPort: decoderChannel.port1, resultPort: resultChannel.port1 };
+  return { ...startWorkerServices(context, { config }, recordingTransport, decoder), record };
 }
 
 describe("the client's traffic", () => {

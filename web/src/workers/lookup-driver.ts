@@ -8,14 +8,21 @@ import type { JobOutcome } from "./decoder-queue.js";
 import { Semaphore } from "./semaphore.js";
 import { START_REPLY_COUNT, StartLimiter } from "./start-limiter.js";
 import { limitStorageTime, type StoredState } from "./stored-state.js";
-import { clampTimeout, TIMER_ERROR_MS } from "./timers.js";
+import { clampTimeout, sleep, TIMER_ERROR_MS } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
 
 /** Further operations wait without shares or requests, and the wait counts towards their timeout. */
 const MAX_CONCURRENT_OPERATION_COUNT = 1024;
 
-/** Receives the length of each chunk of a reply. */
+/** Receives 0 when a reply starts, and then the length of each chunk. */
 type ReportBytes = (byteCount: number) => void;
+
+/** A request for which no operation waits. Neither promise rejects. */
+interface StartedRequest {
+  /** Resolves when the reply starts, or when the request ends without one. */
+  departure: Promise<void>;
+  end: Promise<void>;
+}
 
 /** One lookup or search. */
 export interface OperationHandle<T> {
@@ -80,12 +87,32 @@ export class LookupDriver {
   /** Returns whether it has sent three masks, for which the session must have a recent view and the metadata. */
   prepareQuery(operation: Operation): boolean {
     const exchange = this.#isClosed ? undefined : this.#session.prepareQuery(operation === "search", performance.now());
-    if (!exchange) return false;
-    this.#activity.trackRequest(this.#runExchange(exchange)).then(
-      (event) => event.free(),
-      () => {},
-    );
-    return true;
+    if (exchange) this.#startRequest(exchange);
+    return exchange !== undefined;
+  }
+
+  /**
+   * Sends the requests that a lookup needs first, and then its three early masks if `sendsMasks`. Resolves once each has
+   * the start of its reply or has ended. `signal` cancels them, and prevents further ones.
+   */
+  async prepareLookup(sendsMasks: boolean, signal: AbortSignal): Promise<void> {
+    const preparation = this.#session.startPreparation("get");
+    const isCancelled = (): boolean => signal.aborted || this.#isClosed;
+    const runRound = async (stage: keyof StartedRequest): Promise<boolean> => {
+      const exchanges = isCancelled() ? [] : preparation.startRound(performance.now());
+      await Promise.all(exchanges.map((exchange) => this.#startRequest(exchange, signal)[stage]));
+      return exchanges.length > 0;
+    };
+    try {
+      if (!sendsMasks) return void (await runRound("departure"));
+      while (await runRound("end"));
+    } finally {
+      preparation.free();
+    }
+    // The masks go behind any query of the current turn of the event loop.
+    await sleep(0);
+    const exchange = isCancelled() ? undefined : this.#session.prepareQuery(false, performance.now());
+    if (exchange) await this.#startRequest(exchange, signal).departure;
   }
 
   async prepare(operation?: Operation): Promise<void> {
@@ -230,8 +257,23 @@ export class LookupDriver {
     }
   }
 
-  async #runExchange(exchange: Exchange, reportBytes?: ReportBytes): Promise<ExchangeEvent> {
+  #startRequest(exchange: Exchange, signal?: AbortSignal): StartedRequest {
     const controller = new AbortController();
+    signal?.addEventListener("abort", () => controller.abort());
+    let notifyReply = (): void => {};
+    const reply = new Promise<void>((resolve) => (notifyReply = resolve));
+    const end = this.#activity.trackRequest(this.#runExchange(exchange, notifyReply, controller)).then(
+      (event) => event.free(),
+      () => {},
+    );
+    return { departure: Promise.race([reply, end]), end };
+  }
+
+  async #runExchange(
+    exchange: Exchange,
+    reportBytes?: ReportBytes,
+    controller = new AbortController(),
+  ): Promise<ExchangeEvent> {
     this.#abortControllers.set(exchange, controller);
     const body = await sendRequest(this.#transport, this.#session, exchange, controller, reportBytes);
     this.#abortControllers.delete(exchange);

@@ -15,11 +15,11 @@ import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderHandlers } from "./decoder-service.js";
 import { measureAllowanceMs } from "./device-allowance.js";
 import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
+import { LookupPreparation } from "./lookup-preparation.js";
 import { measureRoundDelayMs } from "./search-bindings.js";
 import { SearchModuleLoader } from "./search-module.js";
 import type { StallMonitor } from "./stall-monitor.js";
 import { type SessionState, StoredState } from "./stored-state.js";
-import { sleep } from "./timers.js";
 import type { Transport } from "./transport.js";
 
 /** Decoding a small record takes microseconds after `prepareDecoder`, but one preemption can take 10 ms. */
@@ -30,8 +30,6 @@ const RECORD_COST_MS = 0.5;
 const SEARCH_COST_FRACTION = 1 / 3;
 /** A visit's first ranking runs code that the host has not yet optimised. */
 const RANKING_ALLOWANCE_FACTOR = 3;
-/** The time for the platform to hand a sealed request to the kernel. */
-const MASK_DEPARTURE_MS = 20;
 const PROGRESS_INTERVAL_MS = 100;
 
 /** The methods that the network worker calls on the application's thread. */
@@ -163,16 +161,8 @@ export class NetworkService {
     // Another operation may have made the masks needless, and its work on a key could delay them.
     if (!this.#settings.get(driver)?.sendsMasksEarly || startCount !== this.#startCount) return;
     if (operation !== "search") driver.prepareQuery("get");
-    // With this metadata, the masks of the lookup after the search can leave before its ranking starts.
+    // With this metadata, the masks of the lookup after the search can follow its queries at once.
     if (operation !== "get" && driver.prepareQuery("search")) driver.prepare("get").catch(() => {});
-  }
-
-  /** Precedes a ranking, which may share a core with this thread. No masks may be sealed or sent during it or after it. */
-  async #prepareLookupAfterSearch(clientId: number): Promise<void> {
-    const driver = this.#getDriver(clientId);
-    if (this.#settings.get(driver)?.sendsMasksEarly && driver.prepareQuery("get")) await sleep(MASK_DEPARTURE_MS);
-    // The next call of `get` reports any error of its preparation.
-    else driver.prepare("get").catch(() => {});
   }
 
   /** Returns the id of the job whose result the application may see. */
@@ -199,7 +189,14 @@ export class NetworkService {
   /** Returns the id of the job whose result the application may see. */
   async searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<number> {
     if (this.#searchModule) await this.#searchModule.loadModule();
+    const driver = this.#getDriver(clientId);
+    const { sendsMasksEarly, config } = this.#settings.get(driver) ?? {};
+    const sendsMasks = Boolean(sendsMasksEarly && config?.relay_urls?.length);
     let roundDelayMs: number | undefined;
+    let preparation: LookupPreparation | undefined;
+    const startPreparation = (): void => {
+      if (settings.preparesGet) preparation ??= new LookupPreparation(driver, sendsMasks);
+    };
     const runJob = <T>(
       publicPage: Uint8Array,
       allowanceFactor: number,
@@ -224,8 +221,9 @@ export class NetworkService {
       startPlanner: (session) => session.startSearch(performance.now()),
       runDecoderStep: async (step, planner) => {
         if (step.kind === "findRecord") throw new Error(`a search has no step ${step.kind}`);
+        if (step.kind === "rankTitles") startPreparation();
+        await preparation?.waitForDeparture();
         if (step.kind === "rankTitles") {
-          if (settings.preparesGet) await this.#prepareLookupAfterSearch(clientId);
           return runJob(step.publicPage, RANKING_ALLOWANCE_FACTOR, (jobId) => {
             const id = { operationId: settings.operationId, jobId };
             return this.#decoder.callMethod("sendRanking", id, term, step.rows, settings.filter).then(() => jobId);
@@ -236,6 +234,8 @@ export class NetworkService {
         );
         // The ranking reports a malformed page.
         planner.handleKeys(await (isLate ? undefined : output.catch(() => undefined)), performance.now());
+        // The uplink is idle while the search awaits its rows.
+        if (sendsMasks) startPreparation();
         return undefined;
       },
     });
@@ -275,7 +275,7 @@ export class NetworkService {
     let reportedAtMs = -Infinity;
     return (byteCount) => {
       receivedByteCount += byteCount;
-      if (!reportsProgress || performance.now() < reportedAtMs + PROGRESS_INTERVAL_MS) return;
+      if (!reportsProgress || byteCount === 0 || performance.now() < reportedAtMs + PROGRESS_INTERVAL_MS) return;
       reportedAtMs = performance.now();
       // An error in the application's listener does not fail the lookup.
       this.#application.callMethod("reportProgress", operationId, { receivedByteCount }).catch(() => {});

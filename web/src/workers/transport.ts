@@ -90,6 +90,7 @@ export async function sendRequest(
     const { advice, chunks } = await ("relayUrl" in request
       ? transport.fetchFromRelay(request, controller.signal, trust)
       : transport.postRequest(request, controller.signal, trust));
+    handleChunk?.(0);
     if (advice !== undefined) exchange.recordAdvice(advice, performance.now());
     // The limit on a relay's download is far above its usual size, so the buffer grows as needed.
     let body = new Uint8Array(Math.min(request.maxReplyBytes, INITIAL_BUFFER_BYTES));
