@@ -23,8 +23,26 @@ Only the last was built.
 - **Wrong guesses.** Chromium does not normalise a `content` value that has `attr()`. In Firefox `vertical-align` is a shorthand. The sanitizer never visits a `col`.
   The marker after a record kept its last element from matching `:last-child`.
 
-Limits: an installed font other than the known symbol fonts is assumed to draw the stored characters. Counters get a frame, and so do lists that are numbered with them.
-The two exports in the tests were written by a model in the style of Word and of a CMS, and are not real files.
+## Fonts
+
+The first rule listed five symbol fonts, and dropped every other font in silence (K80). Marlett, MathematicalPi and the legacy fonts of Hindi, Vietnamese and Armenian
+all draw other characters than the stored ones, and a record does not say so.
+
+| Option | Against |
+|---|---|
+| A longer list of symbol fonts | The next font is a wrong dose again |
+| Trust a generic fallback such as `serif` | LibreOffice writes `Symbol, serif` |
+| Allow known beginnings of names | `Arial Armenian` and `Times New Roman Phonetic` have private encodings |
+| An allow-list of families, and a closed list of suffixes such as `Light` (chosen, and the only one built) | `renderer.js` is 58.9 KB after Brotli, 2.0 KB more. An unlisted text font gets a frame until the owner declares it |
+
+The declaration is standard CSS, `src: local(Arial)`, with which a browser would also draw the stored characters. A model wrote the list from its knowledge of the
+fonts, without inspecting their files. I also found that `<font face="Wingdings 2">` had no effect, because that name is invalid CSS without quotes.
+`libreoffice_export.html` is the real output of LibreOffice 7.4.
+
+## Limits and cost
+
+Counters get a frame, and so do lists that are numbered with them.
+The other two exports in the tests were written by a model in the style of Word and of a CMS, and are not real files.
 
 | Record, in ms for three draws on a shared host | Chromium before | Chromium after | Firefox before | Firefox after |
 |---|---|---|---|---|

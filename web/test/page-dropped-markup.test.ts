@@ -14,6 +14,7 @@ const CONVERTED_STYLES = [
   ['50 <span style="font-family:Symbol">m</span>g', "50 μg"],
   ['<font face="Symbol"><b>³</b> 50 \uf06d</font>g', "≥ 50 μg"],
   ['<span style="font-family:Wingdings">û</span> aspirin', "\ufffd aspirin"],
+  ['<font face="Wingdings 2, serif">O</font> aspirin', "\ufffd aspirin"],
   ["50 <span style=\"font-family:'Segoe UI Symbol'\">mg</span>", "50 mg"],
   ['<span style="text-decoration:line-through">500</span>250 mg', "~500250 mg"],
   ['<style><!-- .old{text-decoration:line-through} --></style><p class="old">500 mg</p>', "~500 mg"],

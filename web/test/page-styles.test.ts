@@ -88,6 +88,55 @@ const UNSUPPORTED_RECORDS = [
   ["10<span style='vertical-align:4px'>a</span>", "a"],
   [`<style>${"b{top:0}".repeat(500)}</style>${"<b></b>".repeat(500)}5 mg`, "5 mg"],
 ];
+/** Each has a private encoding, or is unknown. */
+const UNKNOWN_FONTS = [
+  ...[
+    "Marlett",
+    "Bookshelf Symbol 7",
+    "MS Reference Specialty",
+    "Monotype Sorts",
+    "Euclid Symbol",
+    "MathematicalPi-One",
+  ],
+  ...["WP Greek Century", "Kruti Dev 010", ".VnTime", "VNI-Times", "Arial Armenian", "Times New Roman Phonetic"],
+  ...["Libre Barcode 39 Text", "Material Icons", "Segoe MDL2 Assets", "Zawgyi-One", "Light"],
+];
+/** HTML, and the texts of its frames. */
+const FONT_RECORDS: [string, ...string[]][] = [
+  ...UNKNOWN_FONTS.flatMap((name): [string, string][] => [
+    [`Give 50 <span style="font-family:'${name}',serif">mg</span>`, "mg"],
+    [`Give 50 <font face="${name}, serif">mg</font>`, "mg"],
+    [`Give 50 <span style="font:12pt Arial,'${name}'">mg</span>`, "mg"],
+  ]),
+  ["<style>body{font-family:Preeti}</style><p>5 mg</p><p><b>10 mg</b></p>", "5 mg 10 mg"],
+  ["<style>b::after{content:'mg';font-family:Preeti}</style><b>5 </b>", "mg"],
+  ["<p style='font-family:Arial'>Give <b>50 \uf06dg</b>", "50 \uf06dg"],
+  [
+    "<p style='font-family:Preeti'> <span style='font-family:Arial'>5 mg</span><span style='font-family:Marlett'></span>",
+  ],
+  ["<style>@font-face{font-family:Brand;src:local(Arial)}</style><p style='font-family:Brand,serif'>5 mg"],
+  ...[
+    "@font-face{font-family:Brand;src:local(Marlett)}",
+    "@font-face{font-family:Brand;src:local(Arial),url(icons.woff)}",
+    "@font-face{font-family:Brand;src:local(Arial);unicode-range:U+30-39}",
+    "@font-face{font-family:Brand;src:local(Arial)}@font-face{font-family:Brand;src:url(icons.woff)}",
+    "@media (min-width:600px){@font-face{font-family:Brand;src:local(Arial)}}",
+  ].map((sheet): [string, string] => [`<style>${sheet}</style><p style='font-family:Brand'>5 mg`, "5 mg"]),
+  ...[
+    '"Aptos Display",sans-serif',
+    '"Calibri Light","sans-serif"',
+    '"Franklin Gothic Demi Cond"',
+    '"Arial Rounded MT Bold"',
+    '"ＭＳ 明朝",serif',
+    "宋体",
+    "Times New Roman",
+    '"Noto Naskh Arabic"',
+    '"Source Sans Pro"',
+    '-apple-system,BlinkMacSystemFont,"Segoe UI",Roboto,"Helvetica Neue","Apple Color Emoji","Segoe UI Symbol"',
+    'SFMono-Regular,Menlo,Monaco,Consolas,"Liberation Mono","Courier New",monospace',
+    "initial",
+  ].map((names): [string] => [`<p style='font-family:${names}'>5 mg`]),
+];
 /** Declarations, and a property whose computed value they must change. */
 const KEPT_STYLES = [
   ["font-weight:bold", "font-weight"],
@@ -150,8 +199,16 @@ describe("the CSS of a record", () => {
       assert.deepEqual(getTab().unexpectedRequests, []);
     });
 
+    test("frames text in any font that is not known to draw the stored characters", async () => {
+      for (const [value, ...expectedTexts] of FONT_RECORDS) {
+        const [text, ...signs] = await drawHtml(getTab(), value);
+        assert.deepEqual(signs, [expectedTexts, expectedTexts.length], value);
+        assert.ok(!text.includes(NOTICE), value);
+      }
+    });
+
     test("frames nothing in an ordinary export", async () => {
-      for (const name of ["word_export", "cms_export"]) {
+      for (const name of ["word_export", "cms_export", "libreoffice_export"]) {
         const [text, ...signs] = await drawHtml(getTab(), await readFile(`test/guides/${name}.html`, "utf8"));
         assert.deepEqual(signs, [[], 0], name);
         assert.doesNotMatch(text, /\ufffd|not shown/, name);

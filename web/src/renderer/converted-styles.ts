@@ -36,6 +36,8 @@ const MIN_INDENT_PX = 12;
 interface InheritedStyle {
   /** Empty for a font that draws the stored characters. */
   symbolFont: string;
+  /** The nearest element that names a font, its declaration, and whether each font in it draws the stored characters. */
+  namedFont?: { element: HTMLElement; cssText: string; isUnicode: boolean };
   isStruck: boolean;
   /** A value of `white-space` or `white-space-collapse`. */
   whiteSpace: string;
@@ -63,7 +65,7 @@ export function isHiddenByStyle({ declaration }: ElementStyle): boolean {
 export function convertStyles(element: HTMLElement, styles: ElementStyles, parentStyle = INITIAL_STYLE): void {
   const style = styles.get(element);
   if (style?.isOmitted) return;
-  const inherited = style ? inheritStyle(element, style.declaration, parentStyle) : parentStyle;
+  const inherited = style ? inheritStyle(element, style, parentStyle) : parentStyle;
   if (style) {
     checkDeclarations(element, style);
     copyDeclarations(element, style.declaration, inherited, parentStyle);
@@ -111,7 +113,8 @@ function checkDeclarations(element: HTMLElement, style: ElementStyle): void {
   }
 }
 
-function inheritStyle(element: HTMLElement, declaration: CSSStyleDeclaration, parent: InheritedStyle): InheritedStyle {
+function inheritStyle(element: HTMLElement, style: ElementStyle, parent: InheritedStyle): InheritedStyle {
+  const { declaration, hasUnknownFont } = style;
   const getValue = (name: string): string => declaration.getPropertyValue(name).replace(/^(?:inherit|unset)$/, "");
   const readColor = (name: string, initialColor?: Color): Color | undefined => {
     const value = getValue(name);
@@ -122,11 +125,9 @@ function inheritStyle(element: HTMLElement, declaration: CSSStyleDeclaration, pa
   };
   const inherited = { ...parent, fontSize: computeFontSize(declaration.fontSize, parent.fontSize) };
   if (getValue("font-family")) {
-    const fontNames = listFontNames(declaration);
-    const index = fontNames.findIndex((name) => SYMBOL_FONT_PATTERN.test(name));
-    inherited.symbolFont = index === 0 ? (fontNames[0] ?? "") : "";
-    // A fallback is drawn only on the devices that lack the fonts before it.
-    if (index > 0) frameElement(element, `font-family: ${declaration.fontFamily}`);
+    const [firstName = ""] = listFontNames(declaration);
+    inherited.symbolFont = SYMBOL_FONT_PATTERN.test(firstName) ? firstName : "";
+    inherited.namedFont = { element, cssText: `font-family: ${declaration.fontFamily}`, isUnicode: !hasUnknownFont };
   }
   inherited.isStruck ||= declaration.textDecorationLine.includes("line-through") && !element.matches("s, del");
   inherited.whiteSpace = getValue("white-space-collapse") || getValue("white-space") || parent.whiteSpace;
@@ -194,6 +195,10 @@ function convertText(node: Text, parent: HTMLElement, style: InheritedStyle): vo
       frameElement(parent, isFaint ? "color" : "font-size");
     }
     if (style.symbolFont) node.data = convertSymbols(node.data, style.symbolFont);
+    const { namedFont } = style;
+    // Only the named font defines what a character for private use looks like.
+    if (namedFont && /\p{Co}/u.test(node.data)) frameElement(parent, namedFont.cssText);
+    if (namedFont?.isUnicode === false && !style.symbolFont) frameElement(namedFont.element, namedFont.cssText);
     if (style.isStruck) parent.insertBefore(ownerDocument.createElement("s"), node).append(node);
   }
   if (!/^(?:pre|break-spaces)/.test(style.whiteSpace) || parent.closest("pre")) return;

@@ -1,5 +1,8 @@
 // Lists the rules of a record's own style sheets, for a screen with a light background.
 
+import { SYMBOL_FONT_PATTERN } from "./symbol-fonts.js";
+import { isTextFont } from "./text-fonts.js";
+
 /** A reader sees the result of no rule with these media. */
 const IGNORED_MEDIA_PATTERN = /^(?:only )?(?:print|speech)[^,]*$|^\(prefers-color-scheme: dark\)$/i;
 /** These at-rules have no effect on a screen, or only through a declaration that is unsupported. */
@@ -10,6 +13,8 @@ const COMPLEX_SELECTOR_PATTERN = /:(?:is|where|has)\(|:not\([^)]*[,(]| of /;
 const MAX_PARENT_SELECTOR_LENGTH = 500;
 /** An escape, a string, or one character. */
 const SELECTOR_TOKEN_PATTERN = /\\.|"(?:\\.|[^"])*"|./gs;
+
+type FontDeclarations = Pick<CSSStyleDeclaration, "getPropertyValue">;
 
 export interface StyleRule {
   /** Has no pseudo-element. */
@@ -27,19 +32,20 @@ export interface StyleSheets {
   rules: StyleRule[];
   /** The lower-case names of the fonts whose glyphs a sheet defines. */
   fontNames: Set<string>;
+  /** The lower-case names that a sheet defines as other names of known text fonts. */
+  textFontAliases: Set<string>;
   /** An at-rule that may apply to any element. */
   unsupportedRule?: string;
 }
 
 export function readStyleSheets(root: Element): StyleSheets {
-  const sheets: StyleSheets = { rules: [], fontNames: new Set() };
+  const sheets: StyleSheets = { rules: [], fontNames: new Set(), textFontAliases: new Set() };
   const addRules = (rules: CSSRuleList, parentSelector: string, isConditional: boolean): void => {
     for (const rule of rules) {
       if (rule instanceof CSSMediaRule)
         addMediaRules(rule.cssRules, rule.media.mediaText, parentSelector, isConditional);
-      else if (rule instanceof CSSFontFaceRule) {
-        if (rule.style.getPropertyValue("src")) sheets.fontNames.add(listFontNames(rule.style)[0] ?? "");
-      } else if (IGNORED_RULE_PATTERN.test(rule.cssText)) continue;
+      else if (rule instanceof CSSFontFaceRule) addFontFace(sheets, rule.style, isConditional);
+      else if (IGNORED_RULE_PATTERN.test(rule.cssText)) continue;
       else if ("style" in rule && !rule.cssText.startsWith("@")) {
         // The declarations after a nested rule are a rule without a selector.
         const { selectorText = "&", style, cssRules } = rule as CSSStyleRule;
@@ -68,8 +74,21 @@ export function readStyleSheets(root: Element): StyleSheets {
   return sheets;
 }
 
-export function listFontNames(style: Pick<CSSStyleDeclaration, "getPropertyValue">): string[] {
-  return style.getPropertyValue("font-family").toLowerCase().replaceAll('"', "").split(", ");
+function addFontFace(sheets: StyleSheets, face: FontDeclarations, isConditional: boolean): void {
+  const [[name = ""], source] = [listFontNames(face), face.getPropertyValue("src")];
+  if (!source) return;
+  const isAlias =
+    isTextFont(normalizeFontName(/^local\(([^)]*)\)$/.exec(source)?.[1] ?? "")) &&
+    !(isConditional || face.getPropertyValue("unicode-range") || SYMBOL_FONT_PATTERN.test(name));
+  (isAlias ? sheets.textFontAliases : sheets.fontNames).add(name);
+}
+
+export function listFontNames(style: FontDeclarations): string[] {
+  return style.getPropertyValue("font-family").split(",").map(normalizeFontName);
+}
+
+function normalizeFontName(name: string): string {
+  return name.normalize("NFKC").toLowerCase().replaceAll('"', "").trim();
 }
 
 /** Splits a selector list, and replaces each `&` with `parentSelector`. */

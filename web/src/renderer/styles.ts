@@ -2,6 +2,7 @@
 
 import { INLINE_SELECTOR } from "./inline-text.js";
 import { listFontNames, readStyleSheets, type StyleRule } from "./style-rules.js";
+import { isTextFont } from "./text-fonts.js";
 
 /** Limits the matches of all rules plus the characters that they generate. More would make the cascade slow. */
 const MAX_MATCH_COUNT = 200_000;
@@ -27,6 +28,8 @@ export interface ElementStyle {
   conditionalStyles: CSSStyleDeclaration[];
   /** A pseudo-element or an at-rule that applies to the element, and that the page cannot draw. */
   unsupportedRule: string | undefined;
+  /** Whether `font-family` names a font that may draw other characters. The author may have seen any of its fallbacks. */
+  hasUnknownFont: boolean;
   /** Whether a class or a tag may have a style that the record does not contain. */
   isIncomplete: boolean;
   /** Whether the element is one of those whose content the page omits. */
@@ -40,7 +43,7 @@ export type StyleReader = (element: Element, isKnownTag: boolean) => ElementStyl
 
 /** Matches the record's own sheets against the document of `root`, and inserts the text that they generate. */
 export function createStyleReader(root: Element): StyleReader {
-  const { rules, fontNames, unsupportedRule } = readStyleSheets(root);
+  const { rules, fontNames, textFontAliases, unsupportedRule } = readStyleSheets(root);
   const unsupportedRules = new Map<Element, string | undefined>([[root, unsupportedRule]]);
   const matchesByPseudoElement = new Map<string, Map<Element, StyleRule[]>>();
   let matchCount = 0;
@@ -79,10 +82,12 @@ export function createStyleReader(root: Element): StyleReader {
     const conditionalStyles = matchedRules.filter((rule) => rule.isConditional).map((rule) => rule.style);
     const hasRule = matchedRules.some((rule) => !rule.isConditional && rule.style.length > 0);
     const isIncomplete = !hasRule && (!isKnownTag || element.hasAttribute("class"));
-    const hasOwnFont = listFontNames(declaration).some((name) => fontNames.has(name));
+    const namedFonts = listFontNames(declaration);
+    const hasOwnFont = namedFonts.some((name) => fontNames.has(name));
+    const hasUnknownFont = !namedFonts.every((name) => isTextFont(name) || textFontAliases.has(name));
     const unsupportedRule = hasOwnFont ? "@font-face" : unsupportedRules.get(element);
     if (!declaration.length && !conditionalStyles.length && !isIncomplete && !unsupportedRule) return undefined;
-    return { declaration, conditionalStyles, unsupportedRule, isIncomplete };
+    return { declaration, conditionalStyles, unsupportedRule, hasUnknownFont, isIncomplete };
   };
 }
 
@@ -99,9 +104,17 @@ function readPresentationalStyle(element: Element): string {
   if (element.matches("dialog:not([open]), [popover]")) style.display = "none";
   for (const [selector, attribute, property] of PRESENTATIONAL_ATTRIBUTES) {
     const value = element.getAttribute(attribute);
-    if (value && element.matches(selector)) style.setProperty(property, value.replace(/^[\da-f]{6}$/i, "#$&"));
+    if (!value || !element.matches(selector)) continue;
+    style.setProperty(property, attribute === "face" ? quoteFontNames(value) : value.replace(/^[\da-f]{6}$/i, "#$&"));
   }
   return style.cssText;
+}
+
+/** Word processors write names such as `Wingdings 2` and `.VnTime` in `face`, which are invalid CSS without quotes. */
+function quoteFontNames(face: string): string {
+  if (CSS.supports("font-family", face)) return face;
+  const names = face.split(",").map((name) => name.replace(/["'\\\s]+/g, " ").trim());
+  return names.flatMap((name) => (name ? `"${name}"` : [])).join();
 }
 
 /** Returns the text of the pseudo-element `name`, `null` if it draws nothing, or `undefined` if it is unsupported. */
