@@ -8,21 +8,26 @@ PATH="$PATH:${CARGO_HOME:-$HOME/.cargo}/bin"
 export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$PWD/target}"
 TOOL_DIRECTORY="${XDG_CACHE_HOME:-$HOME/.cache}/tpir"
 
+# Takes the names of Debian packages.
+install_packages() {
+  local command_prefix=(env DEBIAN_FRONTEND=noninteractive)
+  if ! command -v apt-get >/dev/null; then
+    echo "error: install these packages first: $*" >&2
+    return 1
+  fi
+  echo "Installing $* with apt-get." >&2
+  [[ $EUID -eq 0 ]] || command_prefix=(sudo "${command_prefix[@]}")
+  "${command_prefix[@]}" apt-get update -qq
+  "${command_prefix[@]}" apt-get install -qq --yes --no-install-recommends "$@"
+}
+
 # Takes COMMAND:PACKAGE pairs, and installs the Debian package of each command that is not on PATH.
 install_missing_commands() {
-  local pair packages=() command_prefix=(env DEBIAN_FRONTEND=noninteractive)
+  local pair packages=()
   for pair in "$@"; do
     command -v "${pair%:*}" >/dev/null || packages+=("${pair#*:}")
   done
-  [[ ${#packages[@]} -gt 0 ]] || return 0
-  if ! command -v apt-get >/dev/null; then
-    echo "error: install these packages first: ${packages[*]}" >&2
-    return 1
-  fi
-  echo "Installing ${packages[*]} with apt-get." >&2
-  [[ $EUID -eq 0 ]] || command_prefix=(sudo "${command_prefix[@]}")
-  "${command_prefix[@]}" apt-get update -qq
-  "${command_prefix[@]}" apt-get install -qq --yes --no-install-recommends "${packages[@]}"
+  [[ ${#packages[@]} -eq 0 ]] || install_packages "${packages[@]}"
 }
 
 # Takes an environment name and conda-forge packages. Installs them once, and puts the environment first on PATH.

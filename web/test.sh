@@ -7,6 +7,7 @@ prepare_node
 [[ -n ${CHROMIUM:-} ]] || install_missing_commands chromium:chromium
 [[ -n ${FIREFOX:-} ]] || command -v firefox >/dev/null || install_missing_commands firefox-esr:firefox-esr
 install_missing_commands openssl:openssl
+[[ $OSTYPE != linux* || -n $(find /usr/share/fonts -name DejaVuSans.ttf) ]] || install_packages fonts-dejavu-core
 
 mode=${1:-all}
 if [[ $mode != run ]]; then

@@ -4,6 +4,7 @@ import { existsSync } from "node:fs";
 import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { type Browser, launch } from "puppeteer-core";
 
 export const BROWSER_NAMES = ["chromium", "firefox"] as const;
@@ -32,6 +33,7 @@ export async function launchBrowser(name: BrowserName, settings: BrowserSettings
   const options = {
     executablePath: findExecutable(name),
     acceptInsecureCerts: acceptsTestCertificate,
+    env: { ...process.env, FONTCONFIG_FILE: fileURLToPath(new URL("fonts.conf", import.meta.url)) },
     timeout: 120_000,
   };
   if (name === "firefox") {
