@@ -61,6 +61,7 @@ describe("browsing the demonstration", () => {
     );
     const { stdout } = await runProgram("../scripts/demo-data/load", [TPIR, deployment.cluster.getPath(".")]);
     await deployment.cluster.putVisibleRecord("last", "Last", "Text");
+    await deployment.limitToOneQuorum();
     page = await servePage(deployment.configFile, ...stdout.trim().split("\n"));
   });
   after(async () => {

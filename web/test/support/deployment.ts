@@ -39,6 +39,12 @@ export class ProxiedDeployment {
     return deployment;
   }
 
+  /** Removes the browser URLs of two operators. A late reply then causes no second quorum, so counts of queries are exact. */
+  async limitToOneQuorum(): Promise<void> {
+    for (const operator of this.config.operators.slice(-2)) operator.browser_urls = [];
+    await writeFile(this.configFile, stringify(this.config));
+  }
+
   /** Sets the behavior of the first operators, makes the others honest, and clears the recorded requests. */
   setBehaviors(...behaviors: Behavior[]): void {
     for (const [index, proxy] of this.proxies.entries()) {
