@@ -52,3 +52,17 @@ The other two exports in the tests were written by a model in the style of Word 
 | 4,000 rules that each match 4,000 elements | 142, 149, 131 | 452, 502, 529 | 200, 213, 168 | 471, 385, 501 |
 
 Since that run, an element without an attribute or a rule skips the cascade.
+
+## Layouts that a phone cannot keep
+
+A second independent test (by a model) used files in the style of Word, LibreOffice and Google Docs. Each finding was a layout that the page dropped as harmless.
+
+| Finding | Rule now | Rejected, without building it |
+|---|---|---|
+| A generated `-` lost its margin and became the sign of `25 °C`. Items of a grid joined into `Day 15 mg` | An edge with a margin, padding, position or width gets an em space, and a block or an item gets a line break | A CSS margin, which the ordering of right-to-left numbers and a screen reader do not see |
+| A long name wrapped in its cell, and `Morphine` stood beside the next dose | The row is split into one row for each line. Empty lines in cells of unequal length get a frame | No wrapping, which makes every table of prose scroll. Padding from measured heights, which is wrong on paper |
+| Columns of tabs wrapped under other headings | One field on each line, in a frame, as in plain text | A table, which needs a guess about skipped tab stops |
+| An icon's empty element vanished | A notice, with the declared label | |
+| Markdown dropped `<a year and weight >`, the asterisks of `5 mg*3 … 10 mg*2`, and `[Adults]: 500mg` | They are text | A warning to the editor, which leaves existing records wrong |
+
+The differential test gives its reference another symbol in place of such an asterisk, and its documents now always use their footnote.

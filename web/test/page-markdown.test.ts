@@ -25,7 +25,10 @@ function readGuide(name: string): Promise<string> {
 
 function convertByReference(source: string): string {
   const options = { extensions: [gfm({ singleTilde: false })], htmlExtensions: [gfmHtml()] };
-  return micromark(source, { ...options, allowDangerousHtml: true, allowDangerousProtocol: true });
+  // The asterisk of `5 mg*3` is text, so the reference gets another symbol in its place.
+  const maskedSource = source.replace(/(?<=[\p{L}%])\*(?=\p{N})/gu, "∗");
+  const html = micromark(maskedSource, { ...options, allowDangerousHtml: true, allowDangerousProtocol: true });
+  return html.replaceAll("∗", "*");
 }
 
 /** Each case is a source and its expected HTML. */
@@ -141,6 +144,10 @@ describe("a Markdown record", () => {
         "select",
         "dose",
         "ten kg and age ",
+        "a year and weight ",
+        "p and K ",
+        "time of day",
+        "b",
       ].map((tag) => `The <${tag}> of it. Take 5 mg.`);
       const repeatedFootnote = "x[^a]\n\n[^a]: first\n[^a]: second";
       await assertDrawnAsHtml(getTab(), [
@@ -151,6 +158,23 @@ describe("a Markdown record", () => {
         ["Take 5 mg. <noscript>Max 4 g</noscript>", "<p>Take 5 mg. Max 4 g"],
         ["Take <script>1</script>5 mg.", "<p>Take 5 mg."],
         [repeatedFootnote, convertByReference(repeatedFootnote)],
+      ]);
+    });
+
+    test("shows each multiplication sign, and each definition that nothing uses", async () => {
+      const texts = [
+        "Give 5 mg*3 days, then 10 mg*2 days",
+        "1片*3次, 2片*2次",
+        "Give 5%*3 days* at most",
+        "[Adults]: 500mg",
+        "[Children]: 250mg/day (max 4 doses)",
+        "[^b]: Never in pregnancy",
+      ];
+      await assertDrawnAsHtml(getTab(), [
+        ...texts.map((text): [string, string] => [text, `<p>${text}`]),
+        ["每次**2片**", "<p>每次<strong>2片</strong>"],
+        ["[Fever]\n\n[Adults]: 500mg\n[fever]: guide\n[old]: /old", '<p><a href="guide">Fever</a><p>[Adults]: 500mg'],
+        ["Age <a year or >5, [see](guide)", '<p>Age &lt;a year or >5, <a href="guide">see</a>'],
       ]);
     });
 

@@ -88,6 +88,35 @@ const UNSUPPORTED_RECORDS = [
   ["10<span style='vertical-align:4px'>a</span>", "a"],
   [`<style>${"b{top:0}".repeat(500)}</style>${"<b></b>".repeat(500)}5 mg`, "5 mg"],
 ];
+/** HTML whose text only a dropped style separates, and its drawn text. */
+const SEPARATED_BOXES = [
+  ...[
+    "margin-right:1em",
+    "padding-inline-end:6px",
+    "position:absolute",
+    "float:left",
+    "display:inline-block;width:2em",
+  ].map((style) => [`<style>li::before{content:'-';${style}}</style><ul><li>25 °C</ul>`, "-\u200325 °C"]),
+  ["<style>li::marker{content:'-'}</style><ul><li>25 °C</ul>", "-\u200325 °C"],
+  ["<p dir=rtl><span style='margin-left:1em'>-</span>25</p>", "-\u200325"],
+  ["Keep at<span style='margin-left:1em'>-</span>20 °C", "Keep at\u2003-20 °C"],
+  ["<div style='display:grid;grid-template-columns:1fr 1fr'><b>Day 1</b><b>5 mg</b></div>", "Day 1\n5 mg"],
+  ["<div style='display:flex'>Age 2<span>5 ml</span></div>", "Age 2\n5 ml"],
+  ["<span style='display:block'>-</span>20 °C", "-\n20 °C"],
+];
+const WORD_TAB = "<span style='mso-tab-count:1'>&nbsp; </span>";
+/** HTML, its drawn text, and the number of its frames. */
+const SPACED_COLUMNS: [string, string, number][] = [
+  ...["\t", WORD_TAB, "&nbsp;".repeat(8)].map((gap): [string, string, number] => [
+    `<div>Drug${gap}Child</div><div><b>Morphine${gap}</b>2 mg<br>${gap}3 mg</div>`,
+    "Drug\n⇥ Child\nMorphine\n⇥ 2 mg\n⇥ 3 mg",
+    2,
+  ]),
+  ["<div>Drug\tChild\tAdult<br>Aspirin\t\t300 mg</div>", "Drug\n⇥ Child\n⇥ Adult\nAspirin\n⇥⇥ 300 mg", 1],
+  ["<div>Tablets: 2\t500 mg</div>", "Tablets: 2\u2003500 mg", 0],
+  ["<div>a)\tChild:\t5 mg</div><div>b)\tAdult:\t10 mg</div>", "a) Child: 5 mg\nb) Adult: 10 mg", 0],
+  ["<div>Take 2\n\t500 mg</div><div>or\n\tless</div>", "Take 2 500 mg\nor less", 0],
+];
 /** Each has a private encoding, or is unknown. */
 const UNKNOWN_FONTS = [
   ...[
@@ -171,6 +200,19 @@ describe("the CSS of a record", () => {
     test("breaks lines, generates text and hides text as it does in a browser", async () => {
       for (const [value = "", expectedText] of CONVERTED_STYLES) {
         assert.deepEqual(await drawHtml(getTab(), value), [expectedText, [], 0], value);
+      }
+    });
+
+    test("keeps a gap or a line break where a dropped style separates two texts", async () => {
+      for (const [value = "", expectedText] of SEPARATED_BOXES) {
+        assert.equal((await drawHtml(getTab(), value))[0], expectedText, value);
+      }
+    });
+
+    test("leaves no field that tabs or no-break spaces aligned under another heading", async () => {
+      for (const [value, ...expected] of SPACED_COLUMNS) {
+        const [text, frames] = await drawHtml(getTab(), value);
+        assert.deepEqual([text, frames.length], expected, value);
       }
     });
 

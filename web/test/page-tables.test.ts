@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { findOccurrences, type Glyph, isOnSameLine } from "./support/glyphs.js";
 import { describeRenderer, type RendererTab, type TextRecord } from "./support/renderer.js";
 
 const [FIRST, SECOND] = ["Phenoxymethylpenicillinumkalium", "Dihydrocodeinehydrogentartrate"];
@@ -108,6 +109,39 @@ describe("a table that is wider than the screen", () => {
       const row = `${"x".repeat(10)}  Take at most 4000 mg in any 24 hours  ${"x".repeat(20)}\n`;
       await getTab().drawRecord({ value: `<pre>${row}</pre>`, format: "html" }, 300);
       assert.deepEqual(await getTab().reader.listTexts(".cell.clipped"), ["x".repeat(20)]);
+    });
+
+    test("keeps each line of a cell beside the same line of the other cells", async () => {
+      const columns = [
+        ["Paracetamol oral suspension for children over six years of age", "Morphine", "Ibuprofen"],
+        ["500", "7", "200"],
+      ];
+      const joinLines: ((lines: string[]) => string)[] = [
+        (lines) => `<b>${lines.join("<br>")}</b>`,
+        (lines) => lines.map((line) => `<p><span>${line}</span></p>`).join("\n"),
+        (lines) => `<ol>${lines.map((line) => `<li>${line}`).join("")}</ol>`,
+      ];
+      for (const join of joinLines) {
+        const cells = columns.map((lines) => `<td>${join(lines)}`).join("");
+        const value = `<table><tr><td rowspan=2>Day<td>X<td>Y<td>Z<tr>${cells}<td>Oral<tr><td>Night<td>Codeine<td>30</table>`;
+        const glyphs = await getTab().drawGlyphs({ value, format: "html" });
+        const findGlyph = (text: string): Glyph => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text);
+        for (const [name = "", dose = ""] of [
+          ["Para", "500"],
+          ["Morphine", "7"],
+          ["Ibuprofen", "200"],
+        ]) {
+          assert.ok(isOnSameLine(findGlyph(name), findGlyph(dose)), `${name} in ${value}`);
+          assert.ok(Math.abs(findGlyph(dose).x - findGlyph("500").x) < 2, `${dose} in ${value}`);
+        }
+        const numbers = await getTab().reader.page.$$eval("li", (items) => items.map((item) => item.value));
+        assert.deepEqual(numbers, value.includes("<ol>") ? [1, 1, 2, 2, 3, 3] : []);
+        assert.deepEqual(await getTab().reader.listTexts(".style-notice"), []);
+      }
+      // The empty line may stand beside a name that wrapped on the author's screen.
+      const value = "<table><tr><td><p>Paracetamol<p>Morphine<td><p>500<p>&nbsp;<p>7</table>";
+      await getTab().drawRecord({ value, format: "html" });
+      assert.equal((await getTab().reader.listTexts(".style-notice")).length, 1);
     });
 
     test("blurs the word at which a cell that is wider than the screen is cut", async () => {

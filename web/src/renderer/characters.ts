@@ -10,6 +10,8 @@ const INVISIBLE_INFIX_PATTERN = /(\p{N})[\p{Default_Ignorable_Code_Point}\u200a\
 /** Text from a PDF file can have a soft hyphen for each hyphen or minus sign. Only one inside a word stays invisible. */
 const SOFT_HYPHEN_PATTERN = /(^|[^\p{L}\p{M}])\u00ad|\u00ad(?!\p{L})/gu;
 export const REPLACEMENT_CHARACTER = "\ufffd";
+/** Too wide for a space between groups of digits. */
+export const EM_SPACE = "\u2003";
 
 export function normalizeLineSeparators(text: string): string {
   return text.replace(LINE_SEPARATOR_PATTERN, "\n");

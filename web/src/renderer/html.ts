@@ -1,5 +1,6 @@
 // Turns HTML, also that of Markdown, into elements that run no script and request nothing.
 
+import { alignCellLines } from "./cell-lines.js";
 import { isHiddenByStyle } from "./converted-styles.js";
 import { replaceStyles } from "./dropped-styles.js";
 import { createElement, renameElement } from "./elements.js";
@@ -13,23 +14,29 @@ import {
   sanitizeHtml,
   unstyledElements,
 } from "./sanitizer.js";
+import { type MarkupFormat, stackSpacedColumns } from "./spaced-columns.js";
 import { renderText } from "./text.js";
 
 /** The classes that markdown.ts writes. */
 const CLASS_PATTERN = /^(?:callout-[a-z]+|task(?: done)?|footnotes|footnote-ref)$/;
 const RASTER_IMAGE_PATTERN = /^data:image\/(?:avif|gif|jpeg|png|webp)[;,]/i;
+/** The elements in which style sheets commonly draw an icon. */
+const ICON_SELECTOR = ":is(b, em, i, span, strong, td, th)";
 /** Follows the record. It is missing from the document if a tag, a comment or a script of the record does not end. */
 const END_MARKER = '<hr class="tpir-end-of-record" hidden>';
 
-export function renderHtml(html: string, messages: RendererMessages): HTMLElement {
+export function renderHtml(html: string, format: MarkupFormat, messages: RendererMessages): HTMLElement {
   const body = sanitizeHtml(html + END_MARKER);
   const endMarker = body.querySelector(END_MARKER_SELECTOR);
   if (endMarker) endMarker.remove();
   else if (!body.lastElementChild?.matches("bdi.omitted")) body.append(createNotice(body.ownerDocument));
   for (const element of body.querySelectorAll("*")) replaceHiddenContent(element);
+  for (const element of body.querySelectorAll("*")) markAbsentIcon(element);
   replaceStyles(body, droppedStyles);
+  stackSpacedColumns(body, format);
   for (const element of [body, ...body.querySelectorAll<HTMLElement>("*")]) {
-    if (unstyledElements.has(element) && element.textContent?.trim()) element.dataset.unstyled ??= "";
+    const hasContent = element.textContent?.trim() || (element.textContent && element.matches(ICON_SELECTOR));
+    if (unstyledElements.has(element) && hasContent) element.dataset.unstyled ??= "";
   }
   // An image starts to load when the page's document adopts it, so these steps come first.
   for (const element of body.querySelectorAll(":not(img)[src], :not(a)[href]")) {
@@ -53,7 +60,7 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
     element.removeAttribute("data-style");
   }
   for (const element of container.querySelectorAll("[class]")) {
-    if (element.matches("bdi.omitted")) element.textContent ||= messages.omittedContent;
+    if (element.matches("bdi.omitted")) labelNotice(element, messages);
     else if (!CLASS_PATTERN.test(element.className)) element.removeAttribute("class");
   }
   for (const box of container.querySelectorAll(".task")) {
@@ -68,7 +75,22 @@ export function renderHtml(html: string, messages: RendererMessages): HTMLElemen
       : createElement("div", { className: "columns" }, [createElement("pre", {}, [...block.childNodes])]);
     renameElement(block, "div").replaceChildren(content);
   }
+  for (const table of container.querySelectorAll("table")) alignCellLines(table);
   return container;
+}
+
+/** A sheet that the record lacks may draw a tick or a cross in an empty element. */
+function markAbsentIcon(element: Element): void {
+  const isIcon = element.matches(`${ICON_SELECTOR}, div`) && !element.hasChildNodes() && !element.matches(".task");
+  if (isIcon && unstyledElements.has(element)) element.append(createNotice(element.ownerDocument));
+}
+
+/** The `title` of a notice is the label that the record gives the omitted content. */
+function labelNotice(notice: Element, messages: RendererMessages): void {
+  const label = notice.getAttribute("title");
+  notice.removeAttribute("title");
+  if (!notice.textContent)
+    notice.append(messages.omittedContent, ...(label ? [": ", createElement("bdi", {}, [label])] : []));
 }
 
 /** A script of the author's site may have revealed what a style hides, so the reader is told of it. */
@@ -92,6 +114,7 @@ function replaceRemoteImage(image: HTMLImageElement, messages: RendererMessages)
   const source = image.getAttribute("src") ?? "";
   if (RASTER_IMAGE_PATTERN.test(source)) return;
   const label = createElement("bdi", { className: "omitted" }, [messages.imageLabel]);
+  image.alt ||= image.title;
   if (image.alt) {
     const description = createElement("a", {}, [image.alt]);
     const isLink = isExternalUrl(source) && !image.closest("a");

@@ -64,7 +64,7 @@ function renderStructure(
 ): HTMLElement | undefined {
   if (format === "markdown" || format === "html") {
     const html = format === "html" ? text : convertMarkdown(text, messages);
-    return html === undefined ? undefined : renderHtml(html, messages);
+    return html === undefined ? undefined : renderHtml(html, format, messages);
   }
   try {
     return format === "json" || (!format && /^\s*[[{]/.test(text)) ? renderJson(text, messages) : undefined;

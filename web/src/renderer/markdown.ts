@@ -4,14 +4,9 @@
 import createParser, { type StateBlock, type StateInline, type Token } from "markdown-it";
 import addFootnotes from "markdown-it-footnote";
 import { removeFrontMatter } from "./front-matter.js";
+import { escapeLiteralTags } from "./literal-tags.js";
 import type { RendererMessages } from "./options.js";
-import { OMITTED_TAGS } from "./sanitizer.js";
 
-/** The start of each element that would take all text after it if its end tag were missing. */
-const CONTAINER_TAG_PATTERN = new RegExp(
-  `<(${[...OMITTED_TAGS.filter((tag) => tag !== "embed" && tag !== "input"), "datalist", "rp", "script", "style", "template"].join("|")})(?=[\\s/>])`,
-  "gi",
-);
 const ALERT_PATTERN = /^\[!(note|tip|important|warning|caution)\][ \t]*(?:\n|$)/i;
 const TASK_PATTERN = /^\[([ xX])\][ \t\n]+(?=\S)/;
 /** The parser drops what is nested over 100 levels deep. A phone has no width for even this many. */
@@ -19,23 +14,24 @@ const MAX_NESTING_LEVEL = 32;
 
 const parser = createParser({ html: true, linkify: true }).use(addFootnotes).disable("footnote_inline");
 const parseTable = createParser("zero").enable("table").block.ruler.getRules("")[0];
+const parseParagraph = createParser("zero").block.ruler.getRules("")[0];
 parser.linkify.set({ fuzzyLink: false }).add("//", null).add("ftp:", null);
 // The sanitizer and links.ts decide which destinations are allowed.
 parser.validateLink = () => true;
 parser.inline.ruler.before("backticks", "literal_delimiter", parseLiteralDelimiter);
 parser.block.ruler.at("table", parseTableWithSurplusCells, { alt: ["paragraph", "reference"] });
+parser.block.ruler.before("footnote_def", "unused_definition", parseUnusedDefinition);
 parser.core.ruler.before("inline", "markers", ({ tokens, env }) =>
   convertMarkers(tokens, env.messages as RendererMessages),
 );
 parser.core.ruler.before("footnote_tail", "first_footnote", ({ tokens }) => ignoreRepeatedFootnotes(tokens));
-parser.renderer.rules.html_inline = (tokens, index) => escapeUnknownTag(tokens[index]?.content ?? "");
 parser.renderer.rules.footnote_block_open = () => '<section class="footnotes"><ol>';
 // GitHub gives every reference to a footnote the same number.
 parser.renderer.rules.footnote_caption = (tokens, index) => `[${Number(tokens[index]?.meta?.id) + 1}]`;
 
 /** Returns `undefined` if `source` is nested too deeply. */
 export function convertMarkdown(source: string, messages: RendererMessages): string | undefined {
-  const environment = { messages };
+  const environment = { messages, usedLabels: listUsedLabels(source) };
   const tokens = parser.parse(removeFrontMatter(source), environment);
   if (tokens.some((token) => token.level > MAX_NESTING_LEVEL)) return undefined;
   for (const token of tokens) {
@@ -50,25 +46,24 @@ export function convertMarkdown(source: string, messages: RendererMessages): str
     const alignment = /^text-align:(\w+)/.exec(String(token.attrGet("style")))?.[1];
     if (alignment) token.attrs = [["align", alignment]];
   }
+  escapeLiteralTags(tokens);
   // The `body` tag keeps leading elements out of the head, as in a fragment.
-  return `<body>${escapeUnclosedTags(parser.renderer.render(tokens, parser.options, environment))}`;
+  return `<body>${parser.renderer.render(tokens, parser.options, environment)}`;
 }
 
-/** Angle brackets around words that name no element of HTML are text, as in `if <ten kg and age >2`. */
-function escapeUnknownTag(tag: string): string {
-  const name = /^<\/?([a-z][a-z\d]*)[\s/>]/i.exec(tag)?.[1];
-  const isUnknown = name && document.createElement(name) instanceof HTMLUnknownElement;
-  // The parser of HTML reads the content of these two in another namespace.
-  return isUnknown && !/^(?:math|svg)$/i.test(name) ? parser.utils.escapeHtml(tag) : tag;
+/** Returns the labels in square brackets that are not those of definitions. */
+function listUsedLabels(source: string): Set<string> {
+  const matches = source.matchAll(/\[((?:\\.|[^[\]\\]){1,999})\](?!:)/g);
+  return new Set(Array.from(matches, ([, label = ""]) => parser.utils.normalizeReference(label)));
 }
 
-/** A start tag such as `<title>` is text if no end tag follows it. */
-function escapeUnclosedTags(html: string): string {
-  const lastEndOffsets = new Map<string, number>();
-  for (const { 1: name = "", index } of html.matchAll(/<\/(\w+)/g)) lastEndOffsets.set(name.toLowerCase(), index);
-  return html.replace(CONTAINER_TAG_PATTERN, (tag, name: string, offset: number) =>
-    (lastEndOffsets.get(name.toLowerCase()) ?? 0) > offset ? tag : `&lt;${name}`,
-  );
+/** `[Adults]: 500mg` defines a link, which is invisible. It is a paragraph if nothing uses it and it has no URL or path. */
+function parseUnusedDefinition(state: StateBlock, line: number, _: number, isSilent: boolean): boolean {
+  const text = state.src.slice((state.bMarks[line] ?? 0) + (state.tShift[line] ?? 0), state.eMarks[line]);
+  const [, label, destination = ""] = /^\[([^[\]]+)\]:\s*(\S+)/.exec(text) ?? [];
+  if (!label || (state.env.usedLabels as Set<string>).has(parser.utils.normalizeReference(label))) return false;
+  const hasUrl = !label.startsWith("^") && /^<?(?:[a-z][a-z\d+.-]*:\S|\.{0,2}\/|#|>$)/i.test(destination);
+  return !hasUrl && !!parseParagraph?.(state, line, line + 1, isSilent);
 }
 
 /** The plug-in uses the last definition of a label, and GitHub the first. No reference has an empty label. */
@@ -80,9 +75,14 @@ function ignoreRepeatedFootnotes(tokens: Token[]): void {
   }
 }
 
-/** Makes the asterisk of `2*5 ml` text, so that it pairs with no other delimiter. GitHub also reads `~~~` as text. */
+/** Makes the asterisks of `2*5 ml` and `5 mg*3` text, so that they pair with no other delimiter. GitHub also reads `~~~` as text. */
 function parseLiteralDelimiter(state: StateInline, isSilent: boolean): boolean {
-  const pattern = /\p{N}/u.test(state.src.charAt(state.pos - 1)) ? /^(?:[*_~`]{1,8}(?=\p{N})|~{3,})/u : /^~{3,}/;
+  const previous = state.src.charAt(state.pos - 1);
+  const pattern = /\p{N}/u.test(previous)
+    ? /^(?:[*_~`]{1,8}(?=\p{N})|~{3,})/u
+    : /[\p{L}%]/u.test(previous)
+      ? /^(?:\*(?=\p{N})|~{3,})/u
+      : /^~{3,}/;
   const delimiter = pattern.exec(state.src.slice(state.pos, state.posMax))?.[0];
   if (!delimiter) return false;
   if (!isSilent) state.pending += delimiter;

@@ -66,8 +66,14 @@ export function sanitizeHtml(html: string): HTMLElement {
 }
 
 /** html.ts gives an empty notice its text. */
-export function createNotice(ownerDocument: Document): HTMLElement {
-  return Object.assign(ownerDocument.createElement("bdi"), { className: "omitted" });
+export function createNotice(ownerDocument: Document, title = ""): HTMLElement {
+  return Object.assign(ownerDocument.createElement("bdi"), { className: "omitted" }, title ? { title } : {});
+}
+
+/** Returns the text that `element` declares as the meaning of an icon or a drawing. */
+function readLabel(element: Element): string {
+  const [label, title] = [element.getAttribute("aria-label"), element.getAttribute("title")];
+  return (label || element.querySelector(":scope > title")?.textContent || title || "").trim();
 }
 
 function readDocumentStyles(root: Element): void {
@@ -100,11 +106,18 @@ function prepareElement(element: Element, tagName: string): void {
   // The page has no search that could reveal the content of `hidden="until-found"`.
   if (element.matches("[hidden=until-found i]")) element.removeAttribute("hidden");
   if (style?.declaration.display && style.declaration.display !== "none") element.removeAttribute("hidden");
+  // Word saves tabs as spaces, and states their number.
+  const tabCount = /mso-tab-count:\s*(\d{1,2})/.exec(element.getAttribute("style") ?? "")?.[1];
+  if (tabCount && !element.textContent?.trim()) element.textContent = "\t".repeat(Number(tabCount));
+  const [label, isDecoration] = [readLabel(element), element.getAttribute("aria-hidden") === "true"];
+  const isIcon =
+    !element.firstElementChild && !element.textContent?.trim() && !element.matches("br, hr, img, .omitted");
+  if (label && isIcon && !OMITTED_TAGS.includes(tagName)) element.append(createNotice(ownerDocument, label));
+  if (label && tagName === "img") element.setAttribute("title", label);
   let replacement = element;
   if (OMITTED_TAGS.includes(tagName)) {
     // A decoration needs no notice, but still separates the digits on both sides of it.
-    const isDecoration = element.getAttribute("aria-hidden") === "true";
-    replacement = isDecoration ? ownerDocument.createElement("span") : createNotice(ownerDocument);
+    replacement = isDecoration ? ownerDocument.createElement("span") : createNotice(ownerDocument, label);
     element.before(replacement);
     if (style) style.isOmitted = true;
     replacement.toggleAttribute("hidden", element.hasAttribute("hidden"));
@@ -116,6 +129,7 @@ function prepareElement(element: Element, tagName: string): void {
     replacement.append(...element.childNodes);
     element.after(replacement);
   }
-  if (tagName !== "html" && lacksStyle(element)) unstyledElements.add(replacement);
+  const isEmptyDecoration = isDecoration && !replacement.textContent?.trim();
+  if (tagName !== "html" && !isEmptyDecoration && lacksStyle(element)) unstyledElements.add(replacement);
   if (style && !droppedStyles.has(replacement)) droppedStyles.set(replacement, style);
 }

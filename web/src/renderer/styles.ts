@@ -1,5 +1,6 @@
 // Reads the CSS that an HTML record declares for its elements. No sheet or `style` attribute is applied to the page.
 
+import { EM_SPACE } from "./characters.js";
 import { INLINE_SELECTOR } from "./inline-text.js";
 import { listFontNames, readStyleSheets, type StyleRule } from "./style-rules.js";
 import { isTextFont } from "./text-fonts.js";
@@ -66,6 +67,8 @@ export function createStyleReader(root: Element): StyleReader {
       if (text === undefined) unsupportedRules.set(element, `::${name}`);
       if (typeof text !== "string") continue;
       const span = Object.assign(root.ownerDocument.createElement("span"), { textContent: text });
+      // A marker is never the sign of the number after it.
+      if (name === "marker") span.textContent = text.replace(/\S$/, `$&${EM_SPACE}`);
       element[name === "after" ? "append" : "prepend"](span);
       if (name === "marker") element.setAttribute("type", "none");
       elementRules.set(span, matchedRules);
