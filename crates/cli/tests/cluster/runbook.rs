@@ -1,13 +1,14 @@
 //! The procedures of `docs/runbook.md`.
 
 use std::fs;
+use std::net::SocketAddr;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tpir_deploy::Role;
 use tpir_deploy::local::Cluster;
 use tpir_fixtures::{fetch_metric, wait_until};
 
-use crate::fixture::{Fixture, get_metrics_address};
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
 use crate::load::run_under_load;
 
 /// Restarts the publishers and mirrors one at a time.
@@ -37,24 +38,52 @@ fn rolling_restart_of_every_role_fails_no_request() {
     });
 }
 
+/// Starts a second scan server of operator 1 that no descriptor lists, and returns it with its metrics address.
+fn add_scan_replica(fixture: &Fixture) -> (ChildGuard, SocketAddr) {
+    let [listen, metrics_listen] = [100, 101].map(|index| fixture.ports.get_address(index));
+    fixture.run_command(&format!(
+        "node create scan --keys keys/operator-1 --deployment deployment.toml --dir added --threads 1 \
+         --listen {listen} --metrics-listen {metrics_listen}"
+    ));
+    (fixture.spawn_node("scan", "added"), metrics_listen)
+}
+
 #[test]
 fn added_scan_replica_receives_queries_and_drains() {
     // Relays leave a second replica idle under a light load.
     let fixture = Fixture::with_synthetic_cluster("--relays 0");
     // Every lookup now needs operator 1.
     fixture.kill_operators(&[6, 7]);
-    let [listen, metrics_listen] = [100, 101].map(|index| fixture.ports.get_address(index));
     run_under_load(&fixture, || {
-        fixture.run_command(&format!(
-            "node create scan --keys keys/operator-1 --deployment deployment.toml --dir added --threads 1 \
-             --listen {listen} --metrics-listen {metrics_listen}"
-        ));
-        let mut child = fixture.spawn_node("scan", "added");
+        let (mut replica, metrics_address) = add_scan_replica(&fixture);
         wait_until("the replica answers clients", || {
-            fetch_metric(metrics_listen, "tpir_scan_query_duration_seconds_count") >= Some(20.0)
+            fetch_metric(metrics_address, "tpir_scan_query_duration_seconds_count") >= Some(20.0)
         });
-        kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
-        assert!(child.0.wait().unwrap().success());
+        kill_process(Pid::from_child(&replica.0), Signal::TERM).unwrap();
+        assert!(replica.0.wait().unwrap().success());
+    });
+}
+
+#[test]
+fn running_relays_link_to_an_added_scan_replica_and_use_it_while_the_listed_one_drains() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.wait_for_relays(7);
+    fixture.write_relayed_config();
+    fixture.write_file("client.toml", fixture.read_file("relayed.toml"));
+    // Every lookup now needs operator 1.
+    fixture.kill_operators(&[6, 7]);
+    // The replica must outlast the load.
+    let mut replica = None;
+    run_under_load(&fixture, || {
+        let (added, metrics_address) = add_scan_replica(&fixture);
+        wait_until("both relays link to the replica", || {
+            fetch_metric(metrics_address, "tpir_scan_relay_links") == Some(2.0)
+        });
+        fixture.stop_processes(Signal::TERM, |process| process.name == "scan-1-r0-s0");
+        let count_answers = || fetch_metric(metrics_address, "tpir_scan_query_duration_seconds_count").unwrap();
+        let initial_count = count_answers();
+        wait_until("the added replica answers alone", || count_answers() >= initial_count + 20.0);
+        replica = Some(added);
     });
 }
 
