@@ -78,7 +78,9 @@ describe("links between guides", () => {
       test("are the only requests that a guide can cause", async () => {
         const reader = getReader();
         await reader.waitForGuide(KIDNEY_GUIDE.key);
-        const listResources = `performance.getEntriesByType("resource").map(({ name }) => name)`;
+        // A browser requests the tab's icon at a time of its own choosing.
+        const listResources = `performance.getEntriesByType("resource")
+          .map(({ name }) => name).filter((url) => url !== "${page.url}icon.svg")`;
         const resources = (await reader.page.evaluate(listResources)) as string[];
         assert.ok(resources.some((url) => url.startsWith(`${page.url}renderer.`)));
         await reader.waitForGuide("active");
