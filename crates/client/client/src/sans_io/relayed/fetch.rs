@@ -52,6 +52,8 @@ pub(in crate::sans_io) struct RelayedFetch {
     relay: Option<(usize, RelayProgress)>,
     /// The number of times that the operation has turned to a relay.
     relay_count: u32,
+    /// The index of the first relay that has refused the operation as overloaded. It is not asked again.
+    refusing_relay_index: Option<usize>,
     /// The number of restarts that the relay in use has caused.
     expiry_count: u32,
     attempt: Option<RelayedAttempt>,
@@ -96,6 +98,7 @@ impl RelayedFetch {
             is_direct: false,
             relay: None,
             relay_count: 0,
+            refusing_relay_index: None,
             expiry_count: 0,
             attempt: None,
             early_query: None,
@@ -202,7 +205,7 @@ impl RelayedFetch {
         } else {
             MAX_RELAY_COUNT_WITHOUT_FALLBACK
         };
-        match relays.choose_relay(&mut self.rng, now) {
+        match relays.choose_relay_except(self.refusing_relay_index, &mut self.rng, now) {
             Some(index) if now < relays.relays[index].retry_at => Err(Interruption::Overloaded(index)),
             Some(index) if self.relay.as_ref().is_some_and(|(current, _)| *current == index) => Ok(()),
             Some(index) if self.relay_count < max_count => {
@@ -210,6 +213,8 @@ impl RelayedFetch {
                 self.expiry_count = 0;
                 Ok(())
             }
+            // The failure of the other relays may be the cause of that overload, which must not send every reader direct.
+            _ if let Some(index) = self.refusing_relay_index => Err(Interruption::Overloaded(index)),
             _ if relays.allows_direct_path => Err(Interruption::GoDirect),
             _ if self.relay_count >= max_count => {
                 let cause = relays.find_failure_cause().unwrap_or(FailureCause::AttemptsFailed);
@@ -317,8 +322,13 @@ impl RelayedFetch {
         }
     }
 
-    /// The lookups are never repeated at a relay, so retries do not grow with the load.
+    /// One relay's claim of an overload may be false or local, so the operation turns to another. The second refusal is final,
+    /// which bounds the requests in a real overload.
     fn handle_overload(&mut self, relay_index: usize, lookups: &mut [&mut Lookup], now: Duration) {
+        if self.refusing_relay_index.is_none() {
+            (self.refusing_relay_index, self.relay) = (Some(relay_index), None);
+            return;
+        }
         let mut session = self.session.lock();
         let relays = session.get_relays();
         let goes_direct = relays.draw_direct_path(relay_index, &mut self.rng);

@@ -146,7 +146,18 @@ impl Relays {
     /// Returns a relay that has not failed, and if possible one that accepts requests. The session keeps to one, and so to
     /// one connection, until another has refused less.
     pub(super) fn choose_relay(&mut self, rng: &mut StdRng, now: Duration) -> Option<usize> {
-        let working = self.relays.iter().enumerate().filter(|(_, relay)| relay.failure.is_none());
+        self.choose_relay_except(None, rng, now)
+    }
+
+    /// Like [`Self::choose_relay`], but never returns `excluded_index`.
+    pub(super) fn choose_relay_except(
+        &mut self,
+        excluded_index: Option<usize>,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Option<usize> {
+        let relays = self.relays.iter().enumerate();
+        let working = relays.filter(|&(index, relay)| relay.failure.is_none() && Some(index) != excluded_index);
         let ranks = working.map(|(index, relay)| {
             (
                 (now < relay.retry_at, relay.overload_count, Some(index) != self.current_index, rng.random::<u32>()),

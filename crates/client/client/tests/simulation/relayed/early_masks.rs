@@ -136,7 +136,7 @@ fn a_failed_or_unanswered_part_leads_to_new_masks_at_the_same_relay() {
 }
 
 #[test]
-fn an_overloaded_completion_is_not_repeated() {
+fn an_overloaded_completion_is_followed_by_five_new_masks_at_another_relay() {
     let model = Model::new();
     let mut relay = model.clone();
     let mut client = TestClient::new(&model, false, |request| match request.decode_query() {
@@ -147,8 +147,10 @@ fn an_overloaded_completion_is_not_repeated() {
         _ => relay.handle_request(request),
     });
     client.prepared_query = prepare_lookup(&mut client, CHOOSING_TIME);
-    assert_eq!(client.run_lookup(&generate_key(1)).unwrap_err().reason.get_code(), "overloaded");
-    assert_eq!(list_member_counts(&client), [3, 2]);
+    client.run_lookup(&generate_key(1)).unwrap();
+    assert_eq!(list_member_counts(&client), [3, 2, 5]);
+    let mut requests = client.relay_requests.iter().filter(|request| request.body.is_some());
+    assert_ne!(requests.nth(1).unwrap().url, requests.next().unwrap().url);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tpir_client::RefusalReason;
+use tpir_client::{EndpointPolicy, RefusalReason};
 use tpir_protocol::encode;
 use tpir_protocol::relay::{RelayedOutcome, RelayedReply};
 use tpir_table::synthetic::generate_key;
@@ -11,6 +11,7 @@ use super::driver::{SEED, TestClient};
 use super::model::{Model, RELAY_URLS, RelayedRequest, create_reply};
 use crate::driver::Response;
 use crate::operator::ROUND_TRIP;
+use crate::table::{Table, format_title};
 
 fn create_refusing_relay(model: &Model, retry_after_ms: u32) -> impl FnMut(&RelayedRequest) -> Response + use<> {
     let mut relay = model.clone();
@@ -35,17 +36,16 @@ fn no_request_follows_a_refusal_before_its_capped_retry_after() {
         let (refusal, delay) =
             (client.run_lookup(&generate_key(1)).unwrap_err(), Duration::from_secs(expected_seconds));
         assert!(refusal.reason == RefusalReason::Overloaded && refusal.retry_after >= Some(delay), "{refusal:?}");
-        let (retry_time, url) = (client.now + delay, client.relay_requests[0].url.clone());
-        assert!(client.relay_requests.iter().all(|request| request.url == url) && client.list_queries().len() <= 1);
-        let first_request_count = client.relay_requests.len();
-        // The next lookup may try the other relay, which refuses it too.
-        assert_eq!(client.run_lookup(&generate_key(1)).unwrap_err().reason, RefusalReason::Overloaded);
-        let later_requests = &client.relay_requests[first_request_count..];
-        assert!(later_requests.iter().all(|request| request.url != url));
-        assert!(later_requests.iter().filter(|request| request.body.is_some()).count() <= 1);
-        assert_eq!(later_requests.len(), first_request_count);
+        // Each relay gets one refused request, and before it at most one for its view.
+        let is_refused = |request: &&RelayedRequest| request.body.is_some() || expected_seconds == 3;
+        let refused_requests = Vec::from_iter(client.relay_requests.iter().filter(is_refused));
+        let [first, second] = refused_requests[..] else { panic!("{} refused requests", refused_requests.len()) };
+        assert!(first.url != second.url && client.relay_requests.len() <= 4);
+        let first_refusal_time = client.relay_requests.iter().find(|request| request.url == second.url).unwrap().time;
+        let retry_time = first_refusal_time + delay;
         let request_count = client.relay_requests.len();
-        for (time, expects_request) in [(retry_time - Duration::from_millis(1), false), (retry_time, true)] {
+        let last_paused_time = retry_time - Duration::from_millis(1);
+        for (time, expects_request) in [(client.now, false), (last_paused_time, false), (retry_time, true)] {
             client.now = time;
             assert_eq!(client.run_lookup(&generate_key(1)).unwrap_err().reason, RefusalReason::Overloaded);
             assert_eq!(client.relay_requests.len() > request_count, expects_request);
@@ -71,7 +71,7 @@ fn relays_that_only_refuse_do_not_block_a_reader_for_good() {
         client.now += Duration::from_secs(2);
         client.run_lookup(&generate_key(index)).is_ok()
     }));
-    assert!(results[..30].contains(&true) && !results[64..].contains(&false), "{results:?}");
+    assert!(results[..30].contains(&true) && !results[32..].contains(&false), "{results:?}");
 }
 
 /// Relay A is unreachable for one request, and then replies 429 to everything. Relay B and all operators are honest.
@@ -104,21 +104,50 @@ fn status_429_from_a_failed_relay_does_not_block_the_honest_relay_and_the_direct
 
 /// The other relay is honest and idle.
 #[test]
-fn one_overloaded_relay_does_not_block_the_other() {
-    let model = Model::new();
-    let is_refused_twice = |&seed: &u64| {
+fn one_relay_that_only_refuses_causes_no_refusal_and_no_direct_request() {
+    let model = Model { table: Table::Titled, ..Model::new() };
+    for (seed, refuses_views, has_fallback) in (0..40).map(|index| (index, index & 1 != 0, index & 2 != 0)) {
         SEED.set(seed * 1000);
-        let mut honest = model.clone();
-        let mut client = TestClient::new(&model, true, |request| {
-            if request.url != RELAY_URLS[0] || request.body.is_none() {
-                return honest.handle_request(request);
-            }
-            let outcome = RelayedOutcome::Overloaded { retry_after_ms: 10_000 };
-            create_reply(ROUND_TRIP, encode(&RelayedReply { outcome, view: None }))
+        let (mut honest, mut refusing) = (model.clone(), create_refusing_relay(&model, 10_000));
+        let mut client = TestClient::new(&model, has_fallback, |request| match request.url == RELAY_URLS[0] {
+            false => honest.handle_request(request),
+            true if refuses_views => Response { rate_limit: Some(None), ..Response::CONNECTION_REFUSED },
+            true => refusing(request),
         });
-        let first = client.run_lookup(&generate_key(1));
-        client.now += Duration::from_secs(9);
-        first.is_err() && client.run_lookup(&generate_key(1)).is_err()
+        if seed & 4 != 0 {
+            assert_eq!(client.run_search(&format_title(7)).unwrap().hits[0].title, format_title(7));
+        }
+        for index in 0..3 {
+            assert!(client.run_lookup(&generate_key(index)).unwrap().1 < Duration::from_secs(1));
+            client.now += Duration::from_secs(9);
+        }
+        assert!(client.direct_requests.is_empty());
+    }
+}
+
+#[test]
+fn an_overload_is_refused_after_two_relays_however_many_are_listed() {
+    let model = Model::new();
+    let mut config = model.create_config(false);
+    config.relay_urls = (0..8).map(|index| format!("https://relay-{index}.example")).collect();
+    let rate_limited = |_: &RelayedRequest| Response { rate_limit: Some(None), ..Response::CONNECTION_REFUSED };
+    let mut client = TestClient::from_config(&model, &config, EndpointPolicy::Browser, rate_limited);
+    assert_eq!(client.run_lookup(&generate_key(1)).unwrap_err().reason, RefusalReason::Overloaded);
+    assert_eq!(client.relay_requests.len(), 2);
+}
+
+/// The relay that is down has left its readers to the other one.
+#[test]
+fn an_overloaded_relay_beside_a_dead_one_sends_few_new_readers_to_the_operators() {
+    let model = Model::new();
+    let goes_direct = |_: &u32| {
+        let mut refusing = create_refusing_relay(&model, 250);
+        let respond = |request: &RelayedRequest| match request.url == RELAY_URLS[0] {
+            true => Response::CONNECTION_REFUSED,
+            false => refusing(request),
+        };
+        TestClient::new(&model, true, respond).run_lookup(&generate_key(1)).is_ok()
     };
-    assert_eq!((0..100).filter(is_refused_twice).count(), 0, "of 100 new readers, refused at 0 s and at 9 s");
+    let direct_count = (0..320).filter(goes_direct).count();
+    assert!((3..=20).contains(&direct_count), "{direct_count} of 320");
 }
