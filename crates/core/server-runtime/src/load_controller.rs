@@ -38,6 +38,8 @@ const UNSHED_RANK_MARGIN: f64 = 0.85;
 const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
 /// An offered rate above this multiple of the recent peak is a surge, which gets no grace period.
 const SURGE_FACTOR: f64 = 1.25;
+/// A pause of the process extends the grace period by its own duration, but by at most this.
+const MAX_GRACE_EXTENSION: Duration = Duration::from_secs(5);
 const MIN_FRACTION: f64 = 1.0 / 256.0;
 /// One tick lowers the fraction by at most this factor.
 const MAX_DECREASE: f64 = 0.8;
@@ -56,6 +58,8 @@ const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 pub struct LoadController {
     max_delay: Duration,
     grace_period: Duration,
+    /// Nothing is shed before this time, since the requests that arrived during a pause of the process are still draining.
+    drain_deadline: Instant,
     /// How long `delay` has exceeded the delay from which the server sheds.
     excess_duration: Duration,
     tick_started_at: Instant,
@@ -121,6 +125,7 @@ impl LoadController {
         Self {
             max_delay,
             grace_period: Duration::ZERO,
+            drain_deadline: now,
             excess_duration: Duration::ZERO,
             tick_started_at: now,
             current_tick: Tick::default(),
@@ -142,6 +147,12 @@ impl LoadController {
     /// a pause or a failover, and usually drains by itself.
     pub fn set_grace_period(&mut self, grace_period: Duration) {
         self.grace_period = grace_period;
+    }
+
+    /// Returns the end of a grace period that starts at `now`. It is later after a pause of the process.
+    pub fn compute_grace_deadline(&mut self, now: Instant) -> Instant {
+        self.advance_time(now);
+        self.drain_deadline.max(now + self.grace_period)
     }
 
     /// Records the arrival of a query that would wait for `delay`.
@@ -262,11 +273,14 @@ impl LoadController {
     }
 
     fn advance_time(&mut self, now: Instant) {
-        let tick_count = now.saturating_duration_since(self.tick_started_at).div_duration_f64(TICK_DURATION) as usize;
+        let elapsed = now.saturating_duration_since(self.tick_started_at);
+        let tick_count = elapsed.div_duration_f64(TICK_DURATION) as usize;
         if tick_count > 2 * RATE_TICK_COUNT {
             // The server was idle or paused.
             let (peak_rate, grace_period) = (self.peak_rate, self.grace_period);
-            return *self = Self { peak_rate, grace_period, ..Self::new(self.max_delay, now) };
+            let extension = if grace_period.is_zero() { Duration::ZERO } else { elapsed.min(MAX_GRACE_EXTENSION) };
+            let drain_deadline = now + grace_period + extension;
+            return *self = Self { peak_rate, grace_period, drain_deadline, ..Self::new(self.max_delay, now) };
         }
         for _ in 0..tick_count {
             self.tick_started_at += TICK_DURATION;
@@ -311,9 +325,9 @@ impl LoadController {
         let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
         self.excess_duration =
             if self.delay > start_delay { self.excess_duration + TICK_DURATION } else { Duration::ZERO };
-        // After a pause of the process, which clears the ticks, the requests of the whole pause arrive at once.
         let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate && self.ticks.len() >= 2 * RATE_TICK_COUNT;
-        let is_overloaded = self.excess_duration > if is_surge { Duration::ZERO } else { self.grace_period };
+        let is_overloaded = self.excess_duration > if is_surge { Duration::ZERO } else { self.grace_period }
+            && self.tick_started_at >= self.drain_deadline;
         if let Some(mut capacity) = self.capacity.take().or(is_overloaded.then(|| Capacity::new(answer_rate))) {
             let target_fraction = MAX_TARGET_DELAY_FRACTION * self.admitted_fraction.sqrt();
             let target_delay = self.max_delay.mul_f64(target_fraction.max(MIN_TARGET_DELAY_FRACTION));

@@ -17,7 +17,7 @@ use crate::operators::Operators;
 /// An operator counts as overloaded from this backlog, at which its own controller starts to shed direct lookups.
 const OVERLOAD_PERCENT: u8 = 60;
 /// Outlasts the backlog after a failover, or after a pause of a host. The operators' credit bounds the queues meanwhile.
-pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(1);
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Each operator's backlog, in order of id. `None` for one that is down.
 type Backlogs = [Option<u8>; OPERATOR_COUNT];
@@ -57,6 +57,11 @@ impl Admission {
 
     pub fn is_shedding(&self, now: Instant) -> bool {
         self.controller.lock().get_admitted_fraction(now) < 1.0
+    }
+
+    /// Returns until when a query that arrives at `now` may wait for credit.
+    pub fn compute_credit_deadline(&self, now: Instant) -> Instant {
+        self.controller.lock().compute_grace_deadline(now)
     }
 
     pub fn record_answer(&self, now: Instant) {

@@ -17,7 +17,6 @@ use tpir_protocol::sealing::PadNonce;
 use tpir_table::MatrixId;
 use tpir_transport::ClientId;
 
-use crate::admission::GRACE_PERIOD;
 use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
 use crate::operators::NoReplica;
 use crate::state::Relay;
@@ -134,13 +133,13 @@ pub(crate) async fn forward_query(
 impl Forwarding<'_> {
     /// Until the relay sheds, a quorum without credit is working off a pause or a failover, and the query waits for it.
     async fn wait_for_first_replicas(&self) -> Result<Vec<Arc<Link>>, ForwardingFailure> {
-        let (admission, deadline) = (&self.relay.admission, Instant::now() + GRACE_PERIOD);
+        let (admission, arrived_at) = (&self.relay.admission, Instant::now().into_std());
         loop {
             let now = Instant::now();
             match self.choose_first_replicas(now) {
                 Err(failure)
                     if failure.is_overloaded
-                        && now < deadline
+                        && now.into_std() < admission.compute_credit_deadline(arrived_at)
                         && admission.lacks_quorum(failure.operators)
                         && !admission.is_shedding(now.into_std()) =>
                 {

@@ -231,6 +231,24 @@ fn a_grace_period_covers_a_brief_delay_at_a_served_rate_but_no_surge_or_lasting_
 }
 
 #[test]
+fn a_pause_of_the_process_extends_the_grace_period_by_its_duration_up_to_a_bound() {
+    for (grace_seconds, pause_seconds, expected_seconds) in [(1, 2, 3), (1, 60, 6), (0, 2, 0)] {
+        let start = Instant::now();
+        let mut controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, start);
+        controller.set_grace_period(Duration::from_secs(grace_seconds));
+        let resumed_at = start + Duration::from_secs(pause_seconds);
+        assert_eq!(controller.compute_grace_deadline(resumed_at), resumed_at + Duration::from_secs(expected_seconds));
+        let shedding_time_ms = (0..10_000).find(|&time_ms| {
+            let now = resumed_at + Duration::from_millis(time_ms);
+            controller.admit_connection(SystemTime::UNIX_EPOCH, now);
+            controller.record_query(0, GateFraction(Some(1.0)), Duration::from_millis(500), now);
+            controller.get_admitted_fraction(now) < 1.0
+        });
+        assert_eq!(shedding_time_ms.map(|time_ms| time_ms / 1000), Some(expected_seconds));
+    }
+}
+
+#[test]
 fn hard_limit_sheds_the_lowest_priorities_as_the_delay_or_the_load_grows() {
     let controller = LoadController::new(Duration::from_millis(400), Instant::now());
     for (delay_ms, load, expected) in [(0, 0.0, 0), (400, 1.0, 0), (800, 0.0, 192), (0, 2.0, 192), (1600, 2.0, 240)] {

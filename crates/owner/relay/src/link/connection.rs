@@ -15,7 +15,7 @@ use tpir_protocol::relay_link::{
 use tpir_server_runtime::RootState;
 use tpir_transport::{BoxError, TlsClientConfig, run_relay_link};
 
-use super::{Link, LinkState, MAX_MISSED_HEARTBEAT_COUNT, QueryEvent};
+use super::{DOWN_HEARTBEAT_COUNT, Link, LinkState, QueryEvent};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -109,27 +109,31 @@ impl Link {
     /// Returns the number of intervals since the last frame.
     fn record_heartbeat_interval(&self) -> u32 {
         let Some(mut state) = self.lock_state() else { return 0 };
+        let previous_count = state.count_silent_intervals();
         state.missed_heartbeat_count += 1;
-        if state.missed_heartbeat_count == MAX_MISSED_HEARTBEAT_COUNT + 1 {
-            self.report_silence(&state);
-        }
+        self.report_silence(&state, previous_count);
         state.missed_heartbeat_count
     }
 
     fn record_received_id(&self, state: &mut LinkState, received_id: RequestId) {
-        let was_silent = state.is_silent();
+        let previous_count = state.count_silent_intervals();
         let is_blocked = received_id == state.received_id && received_id < state.last_request_id;
         state.unconfirmed_heartbeat_count =
             if is_blocked { state.unconfirmed_heartbeat_count.saturating_add(1) } else { 0 };
         state.received_id = received_id;
-        if state.is_silent() && !was_silent {
-            self.report_silence(state);
-        }
+        self.report_silence(state, previous_count);
     }
 
-    fn report_silence(&self, state: &LinkState) {
-        state.pending_queries.values().for_each(|query| _ = query.events.send((query.tag, QueryEvent::Silent)));
-        self.changes.notify_one();
+    /// Tells the pending queries if the replica has become silent or down since it had `previous_count` silent intervals.
+    fn report_silence(&self, state: &LinkState, previous_count: u32) {
+        let new_counts = previous_count + 1..=state.count_silent_intervals();
+        let is_down = new_counts.contains(&DOWN_HEARTBEAT_COUNT);
+        if is_down || new_counts.contains(&1) {
+            for query in state.pending_queries.values() {
+                _ = query.events.send((query.tag, if is_down { QueryEvent::Lost } else { QueryEvent::Silent }));
+            }
+            self.changes.notify_one();
+        }
     }
 
     fn handle_frame(self: &Arc<Self>, frame: Bytes, root: &RootState) -> Result<(), BoxError> {
@@ -276,6 +280,25 @@ mod tests {
             [false, true, false, false]
         );
         assert!(matches!(received_events.try_recv(), Ok((_, QueryEvent::Silent))));
+    }
+
+    #[test]
+    fn a_replica_that_is_silent_for_half_a_second_fails_its_queries() {
+        for has_heartbeats in [false, true] {
+            let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(1 << 20)));
+            let ((requests, _frames), (events, mut received_events)) = (mpsc::channel(1), mpsc::unbounded_channel());
+            link.open_link(&requests);
+            link.send_query(create_query(None, &events, 0), Instant::now()).unwrap();
+            let event_times = Vec::from_iter((1..100).filter_map(|interval_count| {
+                if has_heartbeats {
+                    link.record_received_id(&mut link.lock_state().unwrap(), 0);
+                } else {
+                    link.record_heartbeat_interval();
+                }
+                Some((interval_count, matches!(received_events.try_recv().ok()?.1, QueryEvent::Lost)))
+            }));
+            assert_eq!(event_times, if has_heartbeats { [(7, false), (22, true)] } else { [(5, false), (20, true)] });
+        }
     }
 
     #[test]

@@ -27,6 +27,9 @@ use crate::replica_choice::ReplicaLoad;
 
 /// A replica is silent after this many heartbeat intervals without a frame, which is 100 ms.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 4;
+/// A replica counts as down after this many further intervals, which is 400 ms. Queries then stop waiting for it even if no
+/// other quorum exists: it may be cut off from this relay alone, and all readers that waited would go direct together.
+const DOWN_HEARTBEAT_COUNT: u32 = 16;
 /// A replica that has left a query unanswered is avoided for this long. Each repetition doubles it.
 const AVOIDANCE_DURATIONS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(32);
 /// The delay of fewer queries counts in proportion, because shedding would not shorten it.
@@ -41,7 +44,7 @@ pub(crate) enum QueryEvent {
         padded_answers: Bytes,
     },
     Refused(LinkRefusal),
-    /// The link has closed, so no reply will come.
+    /// The link has closed, or its replica counts as down.
     Lost,
     /// The replica has missed its heartbeats, or they confirm no request. A reply may still follow.
     Silent,
@@ -201,9 +204,14 @@ impl LinkState {
 
     /// Returns whether the path from the replica, or the one to it, has carried nothing for 100 ms beyond a round trip.
     pub fn is_silent(&self) -> bool {
+        self.count_silent_intervals() > 0
+    }
+
+    /// Returns the number of heartbeat intervals for which [`Self::is_silent`] has been true.
+    fn count_silent_intervals(&self) -> u32 {
         let round_trip_count = self.latencies.records.get_min().div_duration_f64(HEARTBEAT_INTERVAL).ceil() as u32;
-        self.missed_heartbeat_count > MAX_MISSED_HEARTBEAT_COUNT
-            || self.unconfirmed_heartbeat_count > MAX_MISSED_HEARTBEAT_COUNT + round_trip_count
+        let unconfirmed_count = self.unconfirmed_heartbeat_count.saturating_sub(round_trip_count);
+        self.missed_heartbeat_count.max(unconfirmed_count).saturating_sub(MAX_MISSED_HEARTBEAT_COUNT)
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {
@@ -217,9 +225,10 @@ impl LinkState {
         self.pending_share_count + u32::from(share_count) + client_share_count <= self.credit
     }
 
-    /// Returns the newest version that the replica claims, which is unverified.
+    /// Returns the newest version that the replica claims, which is unverified. A replica that counts as down has none.
     pub fn get_newest_version(&self) -> Option<u64> {
-        Some(self.status.range.as_ref()?.newest.as_ref()?.get_claimed_version())
+        let range = self.status.range.as_ref().filter(|_| self.count_silent_intervals() < DOWN_HEARTBEAT_COUNT)?;
+        Some(range.newest.as_ref()?.get_claimed_version())
     }
 
     /// Returns the versions that the replica claims to serve.
