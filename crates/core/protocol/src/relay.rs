@@ -2,6 +2,8 @@
 //!
 //! As with the scan servers, a well-formed request gets status 200 even if it is refused.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, SPAN_BYTES, SPAN_GROUP_COUNT};
@@ -88,12 +90,25 @@ pub struct View {
     pub announcements: [Option<Announcement>; OPERATOR_COUNT],
     /// The operators from which a reader should draw its quorum.
     pub preferred_operators: OperatorSet,
-    /// Whether the operators have capacity for masks that readers send before they know a key.
-    pub accepts_early_masks: bool,
+    pub operator_load: OperatorLoad,
     /// The versions that five operators claim to serve. A reader should try the first one first.
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CANDIDATE_COUNT>")]
     pub candidates: Vec<Candidate>,
 }
+
+/// The recent load of the operators, as the relay measures it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorLoad {
+    /// They have no capacity for masks that readers send before they know a key.
+    Heavy,
+    /// They have that capacity.
+    Light,
+    /// They need seconds for a query, so a reader should wait up to [`RELAYED_QUERY_TIMEOUT`] instead of repeating it elsewhere.
+    Slow,
+}
+
+/// A relay reports the operators that have not answered a query within this time as failed.
+pub const RELAYED_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operators' sealing keys, in order of id.
 pub type KeyList = [Option<CertifiedKey>; OPERATOR_COUNT];

@@ -55,6 +55,13 @@ impl Admission {
         (self.backlog_percent.load(Relaxed), self.is_shedding(now))
     }
 
+    /// Returns the age of the oldest query in the best quorum.
+    pub fn measure_quorum_delay(&self, now: tokio::time::Instant) -> Duration {
+        let mut ages = [None; OPERATOR_COUNT];
+        OperatorId::all().for_each(|id| ages[id.index()] = self.operators.get_operator(id).measure_queue_age(now));
+        compute_quorum_backlog(ages)
+    }
+
     pub fn is_shedding(&self, now: Instant) -> bool {
         self.controller.lock().get_admitted_fraction(now) < 1.0
     }
@@ -85,9 +92,9 @@ impl Admission {
 }
 
 /// Returns the largest backlog in the best quorum. Without a quorum it is zero, since readers should then go direct.
-fn compute_quorum_backlog(mut backlogs: Backlogs) -> u8 {
+fn compute_quorum_backlog<T: Copy + Default + Ord>(mut backlogs: [Option<T>; OPERATOR_COUNT]) -> T {
     backlogs.sort_unstable_by_key(|backlog| backlog.map(std::cmp::Reverse));
-    backlogs[MAX_FAULT_COUNT].unwrap_or(0)
+    backlogs[MAX_FAULT_COUNT].unwrap_or_default()
 }
 
 #[cfg(test)]

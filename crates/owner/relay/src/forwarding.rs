@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, xor_bytes};
 use tpir_protocol::injected_faults::InjectedFaults;
 use tpir_protocol::lookup::Refusal;
-use tpir_protocol::relay::RelayedQuery;
+use tpir_protocol::relay::{RELAYED_QUERY_TIMEOUT, RelayedQuery};
 use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkRefusal};
 use tpir_protocol::sealing::PadNonce;
 use tpir_table::MatrixId;
@@ -23,7 +23,6 @@ use crate::state::Relay;
 
 /// The limit on one operator's transmissions of a query.
 const MAX_TRANSMISSION_COUNT: usize = 4;
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// If another quorum exists, a member has failed once it has taken this multiple of the third answer's latency, and at
 /// least the margin longer. Two liars cannot make the third answer earlier than every honest one.
 const LATE_FACTOR: u32 = 4;
@@ -115,7 +114,7 @@ pub(crate) async fn forward_query(
             return Err(ForwardingFailure::from_operator(query.members[index].0, Some(Refusal::Overloaded)));
         }
     }
-    let deadline = started_at + QUERY_TIMEOUT;
+    let deadline = started_at + RELAYED_QUERY_TIMEOUT;
     while !forwarding.list_unanswered().is_empty() {
         let timers = forwarding.members.iter().filter_map(|member| member.resend_at).chain(forwarding.late_at);
         match timeout_at(timers.fold(deadline, Instant::min), received_events.recv()).await {

@@ -75,6 +75,7 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
         views: views.clone(),
         metrics,
         sampler: Sampler::new(Instant::now()),
+        audit_lock: Default::default(),
         admission,
         query_memory: QueryMemory::new(settings.max_query_memory_mib),
         accepts_injected_faults: settings.accepts_injected_faults,

@@ -182,6 +182,13 @@ impl Operator {
         backlogs.min().map(|(_, backlog_percent)| backlog_percent)
     }
 
+    /// Returns the age of the oldest query at a replica that is not silent, or `None` without such a replica.
+    pub fn measure_queue_age(&self, now: Instant) -> Option<Duration> {
+        let links = self.links.load();
+        let states = links.iter().filter_map(|link| link.lock_state());
+        states.filter(|state| !state.is_silent()).map(|state| state.measure_queue_age(now)).max()
+    }
+
     /// Avoids the replicas that claim to serve `version`.
     pub fn avoid_replicas(&self, version: u64, now: Instant) {
         let serves_version = |link: &&Arc<Link>| {

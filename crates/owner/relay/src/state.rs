@@ -14,6 +14,8 @@ pub(crate) struct Relay {
     pub views: Arc<Views>,
     pub metrics: Metrics,
     pub sampler: Sampler,
+    /// Held during an audit.
+    pub audit_lock: tokio::sync::Mutex<()>,
     pub admission: Arc<Admission>,
     pub query_memory: QueryMemory,
     pub accepts_injected_faults: bool,

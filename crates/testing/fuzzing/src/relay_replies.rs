@@ -9,7 +9,8 @@ use tpir_client::sans_io::{Floor, LookupOptions, PlannerStep, Reader, Session};
 use tpir_client::{EndpointPolicy, RefusalReason};
 use tpir_pir::OperatorSet;
 use tpir_protocol::relay::{
-    Candidate, KeyList, MetadataParts, MetadataReference, RelayedOutcome, RelayedReply, View, ViewReply, hash_part,
+    Candidate, KeyList, MetadataParts, MetadataReference, OperatorLoad, RelayedOutcome, RelayedReply, View, ViewReply,
+    hash_part,
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::PerMatrix;
@@ -84,7 +85,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         keys_part,
         announcements: std::array::from_fn(|index| Some(OPERATORS.announced_keys[index].announcement.clone())),
         preferred_operators: OperatorSet::ALL,
-        accepts_early_masks: true,
+        operator_load: OperatorLoad::Light,
         candidates: vec![Candidate { manifest, operators: OperatorSet::ALL, metadata }],
     };
     let view_reply = &encode(&ViewReply { view: view.clone(), parts: parts.map(Into::into).into() });

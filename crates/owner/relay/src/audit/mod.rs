@@ -76,7 +76,11 @@ impl Sample {
         for (share_index, (row_index, masks)) in queries.iter().enumerate() {
             let answers = std::array::from_fn(|index| replies[index][share_index].as_slice());
             if verify_row(&self.manifest, matrix, *row_index, combine_mask_answers(answers)).is_none() {
-                self.relay.operators.record_suspects(self.audit_masks(masks, answers).await);
+                // An audit costs each operator five full queries, so none is repeated for a liar that is already avoided.
+                let (_guard, operators) = (self.relay.audit_lock.lock().await, &self.relay.operators);
+                if (operators.list_suspects(Instant::now()) & self.quorum.into()).is_empty() {
+                    operators.record_suspects(self.audit_masks(masks, answers).await);
+                }
                 return Some("wrong");
             }
         }

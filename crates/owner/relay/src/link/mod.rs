@@ -246,6 +246,12 @@ impl LinkState {
         self.queue_orders[matrix].has_later_query(sent_at)
     }
 
+    /// Returns the age of the oldest query that has neither had a reply nor been overtaken.
+    pub fn measure_queue_age(&self, now: Instant) -> Duration {
+        let ages = MatrixId::ALL.map(|matrix| self.queue_orders[matrix].measure_queue(now).0);
+        ages.into_iter().max().unwrap_or_default()
+    }
+
     /// Returns the backlog that the replica reports or the one that its queries show, whichever is larger. Only the second
     /// includes a full network, and a server whose threads get no CPU time.
     pub fn estimate_backlog_percent(&self, now: Instant) -> u8 {

@@ -147,6 +147,7 @@ impl ViewPublisher {
             metadata: self.checkpoints.create_references(version, (index > 0).then(|| &*versions[0]), &mut parts, now),
         });
         let (backlog_percent, is_shedding) = self.admission.describe_load(now.into_std());
+        let quorum_delay = self.admission.measure_quorum_delay(now);
         let view = View {
             candidates: candidates.collect(),
             root_serial: root.serial,
@@ -154,7 +155,7 @@ impl ViewPublisher {
             keys_part: parts.insert_part(encode(&key_list).into(), now),
             announcements: announced_keys.map(|announced| Some(announced?.announcement)),
             preferred_operators: claims.recommend_operators(),
-            accepts_early_masks: self.load_advice.update_advice(backlog_percent, is_shedding, now),
+            operator_load: self.load_advice.update_advice(backlog_percent, quorum_delay, is_shedding, now),
         };
         parts.evict_unused_parts(now);
 

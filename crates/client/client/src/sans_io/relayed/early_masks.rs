@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tpir_pir::{EARLY_MASK_COUNT, MaskCompletion, OperatorId, QUORUM_SIZE, Share, generate_early_masks, xor_bytes};
-use tpir_protocol::relay::RelayedQuery;
+use tpir_protocol::relay::{OperatorLoad, RelayedQuery};
 use tpir_protocol::sealing::{QueryContext, SealedQuery};
 use tpir_sealing::{AnnouncementVerifier, PadSecret, VerifiedKey};
 use tpir_table::MatrixId;
@@ -106,7 +106,7 @@ impl Session {
         let started_at = [now, (relays.clock)()];
         let relay_index = relays.choose_relay(rng, now).filter(|&index| now >= relays.relays[index].retry_at)?;
         let (offer, snapshot, keys_part) = state.load_first_offer(relay_index, matrix, now).ok()?;
-        if !offer.view.accepts_early_masks {
+        if offer.view.operator_load != OperatorLoad::Light {
             return Some((PreparedQuery { masks: None }, None));
         }
         let mut keys = Retries::default().choose_members(&mut state, (&offer.view, &keys_part), &offer, rng)?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tpir_protocol::relay::{OperatorLoad, RELAYED_QUERY_TIMEOUT};
 
 use self::completion::EarlyQuery;
 use super::attempt::RelayedAttempt;
@@ -29,7 +30,7 @@ const RESTORATION_DELAY: Duration = Duration::from_millis(100);
 /// A relay that makes a pinned group restart this often has failed, since it can offer expired versions for ever. After more
 /// restarts than this at all relays together, the group goes direct.
 const MAX_RENEWAL_COUNT: u32 = 4;
-/// A relay is silent if a query gets no byte for this long. That outlasts a pause of the only possible quorum.
+/// A relay is silent if a query gets no byte for this long, unless its view reports slow operators.
 const MIN_QUERY_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// On a slow link, the timeout is this multiple of the view's latency instead, since the upload shows no progress.
 const QUERY_SILENCE_LATENCY_FACTOR: u32 = 20;
@@ -259,7 +260,9 @@ impl RelayedFetch {
         if attempt.can_progress() {
             let mut session = self.session.lock();
             let relay = &session.get_relays().relays[relay_index];
-            let timeout = MIN_QUERY_SILENCE_TIMEOUT.max(relay.latency * QUERY_SILENCE_LATENCY_FACTOR);
+            let is_slow = relay.view.as_ref().is_some_and(|received| received.view.operator_load == OperatorLoad::Slow);
+            let min_timeout = if is_slow { RELAYED_QUERY_TIMEOUT } else { MIN_QUERY_SILENCE_TIMEOUT };
+            let timeout = min_timeout.max(relay.latency * QUERY_SILENCE_LATENCY_FACTOR);
             let silent_at = attempt.started_at.max(relay.progress_at) + timeout;
             if now < silent_at {
                 self.attempt = Some(attempt);

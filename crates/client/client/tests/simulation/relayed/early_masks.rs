@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tpir_client::sans_io::PreparedQuery;
 use tpir_protocol::encode;
-use tpir_protocol::relay::{RelayedOutcome, RelayedReply};
+use tpir_protocol::relay::{OperatorLoad, RelayedOutcome, RelayedReply};
 use tpir_table::MatrixId;
 use tpir_table::synthetic::generate_key;
 
@@ -105,7 +105,8 @@ fn masks_are_discarded_after_a_new_root_document() {
 
 #[test]
 fn a_busy_relay_gets_no_early_masks_and_no_request_for_a_view_at_the_tap() {
-    let mut client = TestClient::with_honest_relays(&Model { accepts_early_masks: false, ..Model::new() }, false);
+    let mut client =
+        TestClient::with_honest_relays(&Model { operator_load: OperatorLoad::Heavy, ..Model::new() }, false);
     client.prepared_query = prepare_lookup(&mut client, CHOOSING_TIME);
     assert_eq!(client.run_lookup(&generate_key(1)).unwrap().1, QUERY_LATENCY);
     assert_eq!(list_member_counts(&client), [5]);

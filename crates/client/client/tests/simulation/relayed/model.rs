@@ -11,7 +11,7 @@ use tpir_fixtures::sealing::TestAnnouncer;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, xor_bytes};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{QueryKind, QueryRequest};
-use tpir_protocol::relay::*;
+use tpir_protocol::relay::{OperatorLoad, *};
 use tpir_protocol::root::RootUpdate;
 use tpir_protocol::sealing::AnnouncedKey;
 use tpir_protocol::{decode, encode};
@@ -54,7 +54,7 @@ pub struct Model {
     pub candidate_ages: Vec<Duration>,
     /// Applied to each operator's announcement before the relay shows it.
     pub modify_key: Rc<dyn Fn(OperatorId, AnnouncedKey) -> Option<AnnouncedKey>>,
-    pub accepts_early_masks: bool,
+    pub operator_load: OperatorLoad,
     pub parts: HashMap<String, Bytes>,
 }
 
@@ -82,7 +82,7 @@ impl Model {
             liars: OperatorSet::default(),
             candidate_ages: vec![Duration::ZERO],
             modify_key: Rc::new(|_, key| Some(key)),
-            accepts_early_masks: true,
+            operator_load: OperatorLoad::Light,
             parts: HashMap::new(),
         }
     }
@@ -169,7 +169,7 @@ impl Model {
             keys_part: add_part(encode(&keys), included_matrix.is_some()),
             announcements: std::array::from_fn(|index| Some(announced[index].clone()?.announcement)),
             preferred_operators: OperatorSet::ALL,
-            accepts_early_masks: self.accepts_early_masks,
+            operator_load: self.operator_load,
             candidates,
         };
         encode(&ViewReply { view, parts })

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tpir_client::{EndpointPolicy, RefusalReason};
 use tpir_protocol::encode;
-use tpir_protocol::relay::{RelayedOutcome, RelayedReply};
+use tpir_protocol::relay::{OperatorLoad, RelayedOutcome, RelayedReply};
 use tpir_table::synthetic::generate_key;
 
 use super::driver::{SEED, TestClient};
@@ -150,4 +150,22 @@ fn an_overloaded_relay_beside_a_dead_one_sends_few_new_readers_to_the_operators(
     };
     let direct_count = (0..320).filter(goes_direct).count();
     assert!((3..=20).contains(&direct_count), "{direct_count} of 320");
+}
+
+#[test]
+fn a_reader_waits_for_operators_that_the_relay_reports_as_slow_but_for_at_most_half_of_its_timeout() {
+    for (operator_load, delay_seconds, expected_query_count, expects_direct) in
+        [(OperatorLoad::Slow, 8, 1, false), (OperatorLoad::Heavy, 8, 2, true), (OperatorLoad::Slow, 60, 2, true)]
+    {
+        let model = Model { operator_load, ..Model::new() };
+        let mut relay = model.clone();
+        let mut client = TestClient::new(&model, true, |request| match request.body {
+            Some(_) => relay.handle_request(request).with_delay(Duration::from_secs(delay_seconds)),
+            None => relay.handle_request(request),
+        });
+        let (_, latency) = client.run_lookup(&generate_key(1)).unwrap();
+        assert!(latency < client.reader.timeout / 2 + Duration::from_secs(1), "{latency:?}");
+        let actual = (client.list_queries().len(), !client.direct_requests.is_empty());
+        assert_eq!(actual, (expected_query_count, expects_direct), "{operator_load:?}, {delay_seconds} s");
+    }
 }
