@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use axum::http::Request;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 use tpir_client::{Client, ClientConfig, RefusalReason};
 use tpir_fixtures::wait_until;
 use tpir_pir::{OperatorId, OperatorSet};
+use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::lookup::ServedRange;
 use tpir_protocol::relay::{
     KeyList, MAX_VIEW_REPLY_BYTES, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply, View, ViewReply,
@@ -253,6 +255,22 @@ fn two_operators_that_leave_full_queries_unanswered_do_not_fill_the_relays_memor
         admitted_count >= request_count && cluster.proxies.values().all(|proxy| !proxy.ciphertexts.lock().is_empty())
     });
     cluster.assert_lookup_succeeds();
+}
+
+/// The relay gets no quorum query that it could imitate.
+#[test]
+fn full_queries_make_a_relay_find_two_operators_that_lie_in_every_answer() {
+    let cluster = ProxiedCluster::start(&[1]);
+    let (encoder, relay) = (cluster.create_query_encoder(), cluster.fixture.find_process("relay-0"));
+    let faults = InjectedFaults { corrupt_operators: create_set(&[2, 5]), corrupt_share: 1.0, ..Default::default() };
+    let is_suspected =
+        |id: OperatorId| sum_metric(&relay, "tpir_relay_operator_suspected", &format!("operator=\"{id}\"")) > 0.0;
+    wait_until("the relay suspects exactly the liars", || {
+        let request = Request::post(RELAYED_QUERY_PATH).header(INJECTED_FAULTS_HEADER, faults.format_header());
+        let request = request.body(encoder.encode_query(&[1], 0).into()).unwrap();
+        _ = cluster.runtime.block_on(async { cluster.create_http_client().send(request).await });
+        OperatorSet::ALL.filter(is_suspected) == faults.corrupt_operators
+    });
 }
 
 #[test]

@@ -18,7 +18,7 @@ use tpir_server_runtime::{GateFraction, Rejection, decode_request, read_request}
 use tpir_table::{Hash, MatrixId, VerifiedManifest};
 use tpir_transport::ClientId;
 
-use crate::audit::sample_query;
+use crate::audit::{sample_query, start_comparison};
 use crate::forwarding::{CombinedAnswer, ForwardingFailure, forward_query};
 use crate::query_limits::matches_geometry;
 use crate::state::Relay;
@@ -84,6 +84,9 @@ async fn handle_query(
     } else if let Some(None) = operator_permit {
         Some(Err(ForwardingFailure { operators: lone_member.into_iter().collect(), ..ForwardingFailure::default() }))
     } else if let Some(_reservation) = relay.query_memory.reserve_bytes(client, memory_bytes) {
+        if query.context.is_full {
+            start_comparison(&relay, query.context, &faults);
+        }
         Some(forward_query(&relay, &query, Some(client).filter(|client| client.is_public()), &faults).await)
     } else {
         None
@@ -93,7 +96,7 @@ async fn handle_query(
             relay.metrics.count_query("answered");
             relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
             relay.admission.record_answer(Instant::now());
-            sample_query(&relay, &query, &faults, query.context.is_full);
+            sample_query(&relay, &query, &faults, false);
             RelayedOutcome::Answer { nonces: nonces.clone(), sum }
         }
         Some(Err(failure)) if !(failure.is_overloaded && relay.admission.lacks_quorum(failure.operators)) => {

@@ -19,6 +19,7 @@ const MAX_OPEN_SAMPLE_COUNT: usize = 4;
 pub(crate) struct Sampler {
     state: Mutex<SamplerState>,
     open_samples: Arc<Semaphore>,
+    open_comparisons: Arc<Semaphore>,
 }
 
 struct SamplerState {
@@ -29,11 +30,17 @@ struct SamplerState {
 impl Sampler {
     pub fn new(now: Instant) -> Self {
         let state = Mutex::new(SamplerState { alert_until: now, paused_until: now });
-        Self { state, open_samples: Arc::new(Semaphore::new(MAX_OPEN_SAMPLE_COUNT)) }
+        let [open_samples, open_comparisons] = [MAX_OPEN_SAMPLE_COUNT, 1].map(|count| Arc::new(Semaphore::new(count)));
+        Self { state, open_samples, open_comparisons }
     }
 
     pub fn raise_alert(&self, now: Instant) {
         self.state.lock().alert_until = now + ALERT_DURATION;
+    }
+
+    /// Returns a permit unless a comparison holds it.
+    pub fn try_acquire_comparison(&self) -> Option<OwnedSemaphorePermit> {
+        self.open_comparisons.clone().try_acquire_owned().ok()
     }
 
     /// Records a reader's quorum query. Returns a permit, to be held during the sample, if it should be imitated.

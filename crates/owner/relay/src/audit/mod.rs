@@ -3,6 +3,9 @@
 //! A sample imitates a reader's query: it has the same version, matrix, quorum and number of shares, and it is sealed in
 //! the same way. If its rows do not verify, the relay asks every operator for the answers to its masks. Operators can
 //! recognise those requests, but the sampled answers have been given by then. The result is only advice to readers.
+//!
+//! That takes three round trips, while the readers' full queries multiply the load. The first of those therefore also starts
+//! a comparison of all operators' answers to one share, which finds those that lie in every answer within one round trip.
 
 mod verdict;
 
@@ -13,13 +16,15 @@ use futures::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tpir_pir::audit::convert_mask_to_share;
-use tpir_pir::{OperatorId, OperatorSet, QUORUM_SIZE, Quorum, Share, combine_mask_answers, generate_masks};
+use tpir_pir::{
+    MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, Quorum, Share, combine_mask_answers, generate_masks,
+};
 use tpir_protocol::injected_faults::InjectedFaults;
 use tpir_protocol::relay::RelayedQuery;
 use tpir_protocol::sealing::{QueryContext, SealedQuery};
 use tpir_table::{VerifiedManifest, verify_row};
 
-use self::verdict::{AuditedMask, find_suspects};
+use self::verdict::{AuditedMask, find_outliers, find_suspects};
 use crate::forwarding::forward_query;
 use crate::sampler::draw_sample_interval;
 use crate::state::Relay;
@@ -42,11 +47,8 @@ pub(crate) fn sample_query(relay: &Arc<Relay>, query: &RelayedQuery, faults: &In
         relay.sampler.raise_alert(now);
     }
     let Some(permit) = (!query.context.is_full).then(|| relay.sampler.draw_sample(now)).flatten() else { return };
-    let (context, view) = (query.context, relay.views.get_current());
-    let manifest = view.recent_manifests.iter().find(|manifest| manifest.hash() == context.manifest_hash).cloned();
     let quorum = Quorum::new(query.members.iter().map(|&(operator, _)| operator).collect());
-    let Some((manifest, quorum)) = manifest.zip(quorum) else { return };
-    let sample = Sample { relay: relay.clone(), context, manifest, quorum, faults: faults.clone() };
+    let Some(sample) = quorum.and_then(|quorum| Sample::new(relay, query.context, quorum, faults)) else { return };
     tokio::spawn(async move {
         // Without the delay, a liar could answer honestly right after each reply.
         sleep(draw_sample_interval()).await;
@@ -56,7 +58,37 @@ pub(crate) fn sample_query(relay: &Arc<Relay>, query: &RelayedQuery, faults: &In
     });
 }
 
+/// Takes a part of a reader's full query that has just arrived, and may start a comparison in the background.
+pub(crate) fn start_comparison(relay: &Arc<Relay>, context: QueryContext, faults: &InjectedFaults) {
+    let now = Instant::now();
+    relay.sampler.raise_alert(now);
+    let Some(permit) = relay.sampler.try_acquire_comparison() else { return };
+    let quorum = Quorum::all().next().filter(|_| relay.operators.list_suspects(now).len() < MAX_FAULT_COUNT);
+    let Some(sample) = quorum.and_then(|quorum| Sample::new(relay, context, quorum, faults)) else { return };
+    tokio::spawn(async move {
+        sample.compare_operators().await;
+        sleep(draw_sample_interval()).await;
+        drop(permit);
+    });
+}
+
 impl Sample {
+    /// Returns `None` if the relay has not recently offered the manifest that `context` names.
+    fn new(relay: &Arc<Relay>, context: QueryContext, quorum: Quorum, faults: &InjectedFaults) -> Option<Self> {
+        let view = relay.views.get_current();
+        let manifest = view.recent_manifests.iter().find(|manifest| manifest.hash() == context.manifest_hash)?.clone();
+        Some(Self { relay: relay.clone(), context, manifest, quorum, faults: faults.clone() })
+    }
+
+    async fn compare_operators(&self) {
+        let group_count = self.manifest.matrices[self.context.matrix].geometry.group_count;
+        // One mask by itself is uniformly random.
+        let [mask, ..] = generate_masks(self.quorum, group_count, 0, &mut rand::rng());
+        let share_answers = self.fetch_share_answers(&mask).await;
+        let outliers = spawn_blocking(move || find_outliers(&share_answers)).await.unwrap_or_default();
+        self.relay.operators.record_suspects(outliers.unwrap_or_default());
+    }
+
     /// Returns the label of the outcome, or `None` if a member did not answer.
     async fn check_answers(&self) -> Option<&'static str> {
         let QueryContext { matrix, share_count, .. } = self.context;
@@ -96,19 +128,24 @@ impl Sample {
     }
 
     async fn audit_masks(&self, masks: &[Share; QUORUM_SIZE], answers: [&[u8]; QUORUM_SIZE]) -> OperatorSet {
-        let context = QueryContext { is_full: true, share_count: 1, ..self.context };
-        let answer_bytes = self.manifest.matrices[context.matrix].geometry.full_answer_bytes();
         let audit_mask = async |index: usize| {
-            let share = convert_mask_to_share(masks[index].as_bytes());
-            let requests = OperatorId::all().map(|operator| {
-                let reply = self.fetch_answers(operator, context, share.clone(), answer_bytes);
-                async move { Some((operator, reply.await?.pop()?)) }
-            });
-            let share_answers = join_all(requests).await.into_iter().flatten().collect();
+            let share_answers = self.fetch_share_answers(&masks[index]).await;
             AuditedMask { member: self.quorum.members()[index], answer: answers[index].into(), share_answers }
         };
         let audited_masks = join_all((0..QUORUM_SIZE).map(audit_mask)).await;
         spawn_blocking(move || find_suspects(&audited_masks)).await.unwrap_or_default()
+    }
+
+    /// Sends every operator the share that contains `mask`, as a full query. Returns the answers that arrive.
+    async fn fetch_share_answers(&self, mask: &Share) -> Vec<(OperatorId, Vec<u8>)> {
+        let context = QueryContext { is_full: true, share_count: 1, ..self.context };
+        let answer_bytes = self.manifest.matrices[context.matrix].geometry.full_answer_bytes();
+        let share = convert_mask_to_share(mask.as_bytes());
+        let requests = OperatorId::all().map(|operator| {
+            let reply = self.fetch_answers(operator, context, share.clone(), answer_bytes);
+            async move { Some((operator, reply.await?.pop()?)) }
+        });
+        join_all(requests).await.into_iter().flatten().collect()
     }
 
     /// Seals the concatenated `shares` to `operator`, and returns its answers, of `answer_bytes` each, without their pads.

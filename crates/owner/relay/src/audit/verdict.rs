@@ -3,7 +3,7 @@
 //! Every operator answers each of the five masks again, as a share of a full query. Correct answers to one share lie on a
 //! line. A wrong line has at most two liars' answers and one correct one, so a line with four answers is the correct one.
 
-use tpir_pir::audit::{OperatorAnswer, are_answers_collinear};
+use tpir_pir::audit::are_answers_collinear;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, split_planes};
 
 const MIN_LINE_ANSWER_COUNT: usize = MAX_FAULT_COUNT + 2;
@@ -20,29 +20,29 @@ pub(super) struct AuditedMask {
 pub(super) fn find_suspects(masks: &[AuditedMask]) -> OperatorSet {
     let (mut liars, mut unconfirmed) = (OperatorSet::default(), OperatorSet::default());
     for AuditedMask { member, answer, share_answers } in masks {
-        let answers = Vec::from_iter(share_answers.iter().map(|(operator, answer)| (*operator, answer.as_slice())));
-        let correct = find_correct_operators(&answers);
-        if let Some(correct) = correct {
-            liars |= OperatorSet::from_iter(answers.iter().map(|&(operator, _)| operator)) - correct;
-        }
+        let outliers = find_outliers(share_answers);
+        liars |= outliers.unwrap_or_default();
         let member_set = OperatorSet::from_iter([*member]);
-        match answers.iter().find(|(operator, _)| operator == member) {
+        match share_answers.iter().find(|(operator, _)| operator == member) {
             Some((_, share_answer)) if split_planes(share_answer)[0] != *answer => liars |= member_set,
-            Some(_) if correct.is_some() => {}
+            Some(_) if outliers.is_some() => {}
             _ => unconfirmed |= member_set,
         }
     }
     if liars.is_empty() && unconfirmed.len() <= MAX_FAULT_COUNT { unconfirmed } else { liars }
 }
 
-fn find_correct_operators(answers: &[OperatorAnswer]) -> Option<OperatorSet> {
+/// Returns the operators whose answers to one share are off the correct line, or `None` if no line has enough answers.
+pub(super) fn find_outliers(share_answers: &[(OperatorId, Vec<u8>)]) -> Option<OperatorSet> {
+    let answers = Vec::from_iter(share_answers.iter().map(|(operator, answer)| (*operator, answer.as_slice())));
     let mut pairs = (0..answers.len()).flat_map(|first| (0..first).map(move |second| (first, second)));
     pairs.find_map(|(first, second)| {
         let is_on_line = |&index: &usize| {
             index == first || index == second || are_answers_collinear(&[first, second, index].map(|at| answers[at]))
         };
-        let operators = OperatorSet::from_iter((0..answers.len()).filter(is_on_line).map(|index| answers[index].0));
-        (operators.len() >= MIN_LINE_ANSWER_COUNT).then_some(operators)
+        let outlier_indexes = (0..answers.len()).filter(|index| !is_on_line(index));
+        let outliers = OperatorSet::from_iter(outlier_indexes.map(|index| answers[index].0));
+        (answers.len() - outliers.len() >= MIN_LINE_ANSWER_COUNT).then_some(outliers)
     })
 }
 
