@@ -34,6 +34,9 @@ const MAX_RENEWAL_COUNT: u32 = 4;
 const MIN_QUERY_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// On a slow link, the timeout is this multiple of the view's latency instead, since the upload shows no progress.
 const QUERY_SILENCE_LATENCY_FACTOR: u32 = 20;
+/// A client whose timers fire late also handles replies late, and a request needs this many of its steps. It would otherwise
+/// take working relays for silent, and their replacements would cost it several times the CPU time that it already lacks.
+const WAKE_DELAY_FACTOR: u32 = 8;
 
 /// What the planner does before it polls again.
 pub(in crate::sans_io) enum RelayedStep {
@@ -64,6 +67,10 @@ pub(in crate::sans_io) struct RelayedFetch {
     /// The operation's own outstanding downloads, whose events will wake it.
     download_count: usize,
     restores_relay_at: Option<Duration>,
+    /// When the next poll is due at the latest.
+    wake_time: Option<Duration>,
+    /// Added to the timeouts for silence, because polls have been late.
+    silence_allowance: Duration,
 }
 
 #[derive(Default)]
@@ -106,6 +113,8 @@ impl RelayedFetch {
             is_prepared: false,
             download_count: 0,
             restores_relay_at: None,
+            wake_time: None,
+            silence_allowance: Duration::ZERO,
         })
     }
 
@@ -138,6 +147,8 @@ impl RelayedFetch {
 
     /// `lookups` are those of the current round, which all await a row of one matrix at one version.
     pub fn poll(&mut self, lookups: &mut [&mut Lookup], now: Duration) -> RelayedStep {
+        let wake_delay = now.saturating_sub(self.wake_time.take().unwrap_or(now));
+        self.silence_allowance = self.silence_allowance.max(wake_delay * WAKE_DELAY_FACTOR);
         let requirements = lookups[0].describe_requirements(now);
         let allows_direct_path = self.session.lock().get_relays().allows_direct_path;
         let deadline = self.compute_deadline(&requirements, now);
@@ -164,7 +175,8 @@ impl RelayedFetch {
                 }
             }
             Err(Interruption::WaitUntil(time)) if time > now && self.outbox.is_empty() => {
-                return RelayedStep::WaitUntil(deadline.map_or(time, |deadline| time.min(deadline)));
+                let time = deadline.map_or(time, |deadline| time.min(deadline));
+                return RelayedStep::WaitUntil(*self.wake_time.insert(time));
             }
             Err(Interruption::WaitUntil(_)) => {}
             Err(Interruption::RelayFailed(cause)) => self.record_relay_failure(cause, now),
@@ -263,7 +275,7 @@ impl RelayedFetch {
             let is_slow = relay.view.as_ref().is_some_and(|received| received.view.operator_load == OperatorLoad::Slow);
             let min_timeout = if is_slow { RELAYED_QUERY_TIMEOUT } else { MIN_QUERY_SILENCE_TIMEOUT };
             let timeout = min_timeout.max(relay.latency * QUERY_SILENCE_LATENCY_FACTOR);
-            let silent_at = attempt.started_at.max(relay.progress_at) + timeout;
+            let silent_at = attempt.started_at.max(relay.progress_at) + timeout + self.silence_allowance;
             if now < silent_at {
                 self.attempt = Some(attempt);
                 return Err(Interruption::WaitUntil(silent_at));

@@ -34,6 +34,8 @@ pub struct TestClient<'a> {
     /// The next lookup or search takes it.
     pub prepared_query: Option<PreparedQuery>,
     pub wall_clock_offset_ms: i64,
+    /// How late the client's timers fire.
+    pub wake_delay: Duration,
     wall_clock: Arc<Mutex<Duration>>,
     replies: VecDeque<(Duration, AnyExchange, Response)>,
 }
@@ -80,6 +82,7 @@ impl<'a> TestClient<'a> {
             respond: Box::new(respond),
             prepared_query: None,
             wall_clock_offset_ms: 0,
+            wake_delay: Duration::ZERO,
             wall_clock,
             replies: VecDeque::new(),
         }
@@ -193,7 +196,7 @@ impl<'a> TestClient<'a> {
                     self.schedule_reply(exchange.get_deadline(), AnyExchange::Operator(exchange), response);
                 }
                 PlannerStep::SendToRelay(exchange) => self.send_to_relay(exchange),
-                PlannerStep::WaitUntil(time) => self.deliver_next_reply(planner, time),
+                PlannerStep::WaitUntil(time) => self.deliver_next_reply(planner, time + self.wake_delay),
                 PlannerStep::PersistFloor(_) => {}
                 PlannerStep::Refuse(refusal) => return Err(refusal),
                 step => return Ok(step),

@@ -169,3 +169,18 @@ fn a_reader_waits_for_operators_that_the_relay_reports_as_slow_but_for_at_most_h
         assert_eq!(actual, (expected_query_count, expects_direct), "{operator_load:?}, {delay_seconds} s");
     }
 }
+
+/// Such a client takes seconds to handle a reply, although its relay has replied at once.
+#[test]
+fn a_client_that_lacks_cpu_time_does_not_take_its_relay_for_silent() {
+    let model = Model::new();
+    for (wake_delay_ms, expects_direct) in [(0, true), (500, false)] {
+        let mut relay = model.clone();
+        let respond = |request: &RelayedRequest| relay.handle_request(request).with_delay(Duration::from_secs(4));
+        let mut client = TestClient::new(&model, true, respond);
+        client.wake_delay = Duration::from_millis(wake_delay_ms);
+        client.run_lookup(&generate_key(1)).unwrap();
+        let has_one_relay = client.relay_requests.iter().all(|request| request.url == client.relay_requests[0].url);
+        assert_eq!((!client.direct_requests.is_empty(), has_one_relay), (expects_direct, !expects_direct));
+    }
+}

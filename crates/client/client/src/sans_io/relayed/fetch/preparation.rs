@@ -165,7 +165,7 @@ impl RelayedFetch {
         }
         let (relay, is_last) = (&relays.relays[relay_index], relays.count_working_relays() == 1);
         let timeout = if is_last { LAST_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
-        let silent_at = started_at.max(relay.progress_at) + timeout.max(2 * relay.latency);
+        let silent_at = started_at.max(relay.progress_at) + timeout.max(2 * relay.latency) + self.silence_allowance;
         if now >= silent_at {
             return Interruption::RelayFailed(FailureCause::Silent);
         }
