@@ -42,8 +42,28 @@ followers elect another if the leader can send but not receive. Both followers w
 | 4.0, 5.0 | Sending | 1.11, 1.13, 1.28 s | |
 | 6.4 | Silent until 9.0 s | 2.51, 2.56 s, under a new leader | 8.92, 8.97 s |
 
-It is unchanged, so the target of 1 s is missed in half of the phases. openraft allows no less than two leases, which would save up to 0.9 s and leave the followers no time for
-the election itself. It has no call that ends a silent phase. A leader could step down when a replica asks for its vote bound, but the last row shows that an election takes as long.
+openraft allows no less than two leases, and has no call that ends a silent phase. The logs of two runs showed where the time went:
+
+| Seconds | Cause |
+|---|---|
+| 0.9 | The leader tried to confirm its term before it gave its vote bound, although its lease had long expired. |
+| Up to 1.5 | A restarted follower honours its old leader's lease for 0.9 s, and then waits an election timeout. |
+| 0.1 | The new session. |
+
+A leader whose lease has expired now replies at once, and first steps down by voting for another replica in the next term. The joining replicas
+adopt that vote from the bound, so they honour no lease. One election timeout (0.45 to 0.9 s) and the new session remain.
+
+In 24 runs, edits resumed after 0.24 to 1.15 s, with a median of 0.71 s and one run above 1 s. The two replicas were killed or terminated, and their names were stale
+for 0 to 7 s. When the remaining replica had led, it took 0.63 to 0.98 s, against 1.41 and 2.60 s in two runs before. This was a development build on four cores
+that a test suite also used, on a host with a load average of about 80.
+
+Wrong guess: that an election would take as long as the silence. That holds only while the followers honour the old lease.
+
+| Rejected | Reason |
+|---|---|
+| The leader campaigns again | openraft ignores that call on a leader. |
+| Transferring leadership | A follower that lacks the last entry ignores it, which is the usual case under load. |
+| Campaigning as soon as a replica joins | It would save the election timeout, but needs a second schedule of elections beside openraft's. |
 
 Limit: behind a stale *proxy*, a mirror may keep two connections to one replica. The replica that it misses transfers leadership.
 

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{EntryPayload, Instant, ReadPolicy, SnapshotPolicy};
+use openraft::raft::VoteRequest;
+use openraft::{EntryPayload, Instant, RaftMetrics, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tpir_server_runtime::Node;
 use tpir_store::{Position, View};
@@ -22,7 +24,7 @@ use super::log_store::LogStore;
 use super::network::NetworkFactory;
 use super::state_machine::{Raft, StateMachine};
 use super::timeline::{Replacement, Timeline, convert_to_log_id};
-use super::types::{Entry, LeaderId, LogId, Vote, create_membership};
+use super::types::{Entry, LeaderId, LogId, TypeConfig, Vote, create_membership};
 use super::vote_bound::PeerLogs;
 use crate::catch_up::{RETRY_DELAY, Sources};
 use crate::config::{Config, RaftSettings};
@@ -141,25 +143,31 @@ impl Member {
         self.session_token.lock().child_token()
     }
 
-    /// Ends this replica's session unless a majority confirms its term. Replicas that join may have forgotten a later term,
-    /// and would confirm a session that has missed that term's versions.
+    /// Ends this replica's session and leadership unless a majority confirms its term. Replicas that join may have forgotten
+    /// a later term, and would confirm a session that has missed that term's versions.
     pub(super) async fn end_unconfirmed_session(&self) {
-        let confirm_term = async {
-            while let Some(raft) = self.get_raft().filter(|raft| raft.metrics().borrow_watched().state.is_leader()) {
-                if raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_ok() {
-                    return true;
-                }
-                // The missing replicas may be the ones that wait for this function.
-                if 2 * self.count_connected_replicas() <= self.network.clients().len() {
-                    break;
-                }
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-            false
-        };
         let lease = Duration::from_millis(self.settings.leader_lease_ms.into());
-        if tokio::time::timeout(HEARTBEAT_LIFETIME_LEASE_COUNT * lease, confirm_term).await != Ok(true) {
-            std::mem::take(&mut *self.session_token.lock()).cancel();
+        let leader = self.get_raft().filter(|raft| raft.metrics().borrow_watched().state.is_leader());
+        if let Some(raft) = &leader
+            && timeout(HEARTBEAT_LIFETIME_LEASE_COUNT * lease, confirm_term(raft, lease)).await == Ok(true)
+        {
+            return;
+        }
+        std::mem::take(&mut *self.session_token.lock()).cancel();
+        if let Some(raft) = &leader {
+            // The timeout covers a disk that hangs.
+            let _ = timeout(lease, self.step_down(raft)).await;
+        }
+    }
+
+    /// Makes `raft` a follower if it is a leader whose lease has expired, which would otherwise be silent for up to three
+    /// leases. openraft has no call for that, so this votes for another replica in the next term. It is the lowest such
+    /// vote, and thus deposes no later leader.
+    async fn step_down(&self, raft: &Raft) {
+        let metrics = raft.metrics().borrow_watched().clone();
+        if metrics.state.is_leader() {
+            let vote = Vote::new(metrics.vote.leader_id.term + 1, u64::from(self.replica_index == 0));
+            let _ = raft.vote(VoteRequest::new(vote, self.log.get_header().last_log_id)).await;
         }
     }
 
@@ -274,7 +282,7 @@ impl Member {
                 // The listener is closed, so the outcome is not observable.
                 tokio::time::sleep(TRANSFER_TIMEOUT).await;
             }
-            let _ = tokio::time::timeout(TRANSFER_TIMEOUT, raft.shutdown()).await;
+            let _ = timeout(TRANSFER_TIMEOUT, raft.shutdown()).await;
         }
         self.log.close().await;
     }
@@ -365,6 +373,28 @@ impl Member {
             tokio::time::sleep(COMMIT_SEARCH_INTERVAL).await;
         }
         self.sources.catch_up_until(&self.log, |head| head.version + 1 >= committed_version).await;
+    }
+}
+
+/// Returns whether a majority confirms the leader `raft` before its `lease` has expired. The missing replicas may be the
+/// ones that wait for the result.
+async fn confirm_term(raft: &Raft, lease: Duration) -> bool {
+    let request_confirmation = async {
+        while raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    };
+    let wait_for_expiry = async {
+        let is_valid = |metrics: &RaftMetrics<TypeConfig>| {
+            metrics.state.is_leader() && metrics.last_quorum_acked.is_none_or(|time| time.elapsed() < lease)
+        };
+        while is_valid(&raft.metrics().borrow_watched()) {
+            tokio::time::sleep(ELECTION_CONTROL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = request_confirmation => true,
+        () = wait_for_expiry => false,
     }
 }
 

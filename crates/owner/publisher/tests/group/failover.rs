@@ -73,6 +73,24 @@ fn a_leader_without_a_majority_is_not_counted_as_leader() {
     wait_until("the gauge is 0", || fetch_gauge(&fixture, leader, "tpir_publisher_is_leader") == 0.0);
 }
 
+/// The replicas then elect a leader without waiting for their leases, or for the end of the old leader's silence.
+#[test]
+fn a_leader_without_a_majority_steps_down_before_the_others_join() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    let (term, followers) = (fixture.get_status(leader).unwrap().term, [1, 2].map(|offset| (leader + offset) % 3));
+    followers.into_iter().for_each(|index| fixture.kill_publisher(index));
+    for index in followers {
+        // With this lease, a replica that still follows the old term neither campaigns nor votes during the test.
+        fixture.publisher_configs[index].raft.leader_lease_ms = 3_600_000;
+    }
+    fixture.start_publisher(followers[0]);
+    wait_until("the leader has left its term", || fixture.get_status(leader).unwrap().term > term);
+    fixture.start_publisher(followers[1]);
+    fixture.put_value("a", "1");
+}
+
 #[test]
 fn the_leader_exports_the_number_of_replicas_that_it_reaches() {
     let mut fixture = Fixture::start();
