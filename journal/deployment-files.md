@@ -15,6 +15,21 @@ name each other's paths instead of copying descriptors. Separate hosts add a cop
 | Changed descriptors need `--root-key` | Signing whenever the key is present | An outdated file would silently reinstate a removed operator. |
 | `--start` creates data directories, and `apply` does not | Creating them with the node directory | The disk may not be mounted, and a second copy of the directory could replace live data. |
 
+## Ordering deployment files
+
+Other publishers or relay URLs raise no root serial, so `apply` accepted an older file (K60).
+
+| Option | Result |
+|---|---|
+| A `revision` key | Nodes of 0.3.1 reject the file, so the owner could not move a publisher until every operator had upgraded. |
+| Refusing any file that a node has had before | It refuses a change back, and accepts an old file that the operator had skipped. |
+| A revision in a comment (chosen) | Nodes ignore it, and only `apply` needs it. It replaced the special case for a missing relay CA. |
+
+## The types of variables
+
+A variable that looked like a number became one, so `name = "${N}"` was refused (K61). It now stays text, and a string is converted when the setting
+rejects it for its type. The reverse, turning numbers into text, would lose spellings such as `0x10`. A wrapping deserializer would need about 30 methods.
+
 ## An operator without a URL
 
 Its pool gets a placeholder to which no request is permitted, so it takes the path of a removed operator. An empty pool would have needed a case in every

@@ -78,6 +78,10 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+pub(crate) fn read_key(path: &Path) -> Result<String> {
+    tpir_files::read_key_file(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Returns only the certificates of the PEM file at `path`, which may also hold a private key. Every certificate that is
 /// copied to a public file must be read with this function.
 pub(crate) fn read_certificates_pem(path: &Path) -> Result<String> {

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::authority::{CertificateAuthority, IssuedIdentity};
 use crate::file_names::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY};
-use crate::files::{FileMode, read_certificates_pem, read_text, write_text};
+use crate::files::{FileMode, read_certificates_pem, read_key, write_text};
 
 #[derive(Clone, Debug)]
 pub struct CertificateOptions {
@@ -32,7 +32,7 @@ pub(crate) fn load_expected_authority(
         "the keys in {} do not belong to {expected_holder}",
         key_directory.display()
     );
-    CertificateAuthority::from_pem(&certificate_pem, &read_text(&key_directory.join(CA_KEY))?)
+    CertificateAuthority::from_pem(&certificate_pem, &read_key(&key_directory.join(CA_KEY))?)
 }
 
 pub(crate) fn write_authority(key_directory: &Path, authority: &CertificateAuthority) -> Result<()> {

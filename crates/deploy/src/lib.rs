@@ -4,6 +4,7 @@ mod addresses;
 pub mod apply;
 pub mod authority;
 mod benchmark_chain;
+mod deployment_file;
 mod files;
 mod keys;
 pub mod local;

@@ -12,6 +12,7 @@ use tpir_table::{RootChain, TableId};
 
 use crate::addresses::list_owner_hosts;
 use crate::authority::CertificateAuthority;
+use crate::deployment_file::write_next_revision;
 use crate::file_names::{DEPLOYMENT, EDITOR_CONFIG};
 use crate::files::{FileMode, create_key_directory, write_toml};
 use crate::keys::write_authority;
@@ -66,7 +67,7 @@ pub(crate) fn set_publishers(key_directory: &Path, publishers: Vec<String>) -> R
     validate_deployment(&deployment)?;
     // The deployment file is written last, so that an interrupted change is repeated.
     update_editor_config(key_directory, &deployment)?;
-    write_toml(&key_directory.join(DEPLOYMENT), &deployment, FileMode::Public)
+    write_next_revision(key_directory, &deployment)
 }
 
 pub(crate) fn check_operator_ids(operators: &[OperatorDescriptor]) -> Result<()> {

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tpir_device::DeviceName;
-use tpir_files::load_settings;
+use tpir_files::{load_settings, parse_setting};
 use tpir_kernel::Kernel;
 use tpir_protocol::feed::Shard;
 use tpir_relay::RelaySettings;
@@ -152,12 +152,23 @@ impl RoleConfig {
 
     /// Leaves relative paths as they are.
     pub(crate) fn from_table(role: Role, table: toml::Table) -> Result<Self> {
+        let table = table.into();
         Ok(match role {
-            Role::Publisher => Self::Publisher(table.try_into()?),
-            Role::Mirror => Self::Mirror(table.try_into()?),
-            Role::Scan => Self::Scan(table.try_into()?),
-            Role::Relay => Self::Relay(table.try_into()?),
+            Role::Publisher => Self::Publisher(parse_setting(&table)?),
+            Role::Mirror => Self::Mirror(parse_setting(&table)?),
+            Role::Scan => Self::Scan(parse_setting(&table)?),
+            Role::Relay => Self::Relay(parse_setting(&table)?),
         })
+    }
+
+    /// Fails for a setting with which the node would start on no host.
+    pub(crate) fn check_settings(&self) -> Result<()> {
+        self.get_node_config().check_plaintext_listener()?;
+        match self {
+            Self::Publisher(config) => config.check_settings(),
+            Self::Scan(config) => config.scan.check_settings(),
+            Self::Mirror(_) | Self::Relay(_) => Ok(()),
+        }
     }
 
     pub fn get_node_config(&self) -> &NodeConfig {

@@ -10,8 +10,9 @@ use tpir_server_runtime::{PeerVerifier, has_certificate_expired};
 use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
 use tpir_transport::{hash_certificate_key, load_certificates};
 
+use crate::deployment_file::write_next_revision;
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
-use crate::files::{FileMode, update_toml, write_text, write_toml};
+use crate::files::{FileMode, update_toml, write_text};
 
 /// The owner's key directory with its root key. Each change signs the next root document and rewrites the public files.
 pub struct RootSigner {
@@ -133,7 +134,7 @@ impl RootSigner {
 
 /// Writes the deployment file, and then the files that derive from it.
 pub(crate) fn write_public_files(key_directory: &Path, deployment: &Deployment, document: &RootDocument) -> Result<()> {
-    write_toml(&key_directory.join(DEPLOYMENT), deployment, FileMode::Public)?;
+    write_next_revision(key_directory, deployment)?;
     write_derived_files(key_directory, deployment, document).map(drop)
 }
 

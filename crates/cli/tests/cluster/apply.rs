@@ -254,6 +254,62 @@ fn a_deployment_file_from_before_the_relays_is_refused() {
 }
 
 #[test]
+fn an_older_deployment_file_with_other_publishers_or_relays_is_refused() {
+    let fixture = apply_examples();
+    let command = "operator apply 1/operator.toml";
+    // The last change restores the content of an earlier revision.
+    for (old, new) in
+        [("p4.owner", "p5.owner"), ("https://relay-b", "https://relay-c"), ("https://relay-c", "https://relay-b")]
+    {
+        let older_text = fixture.read_file("1/deployment.toml");
+        replace_in_file(&fixture, "owner/owner.toml", old, new);
+        fixture.run_command("owner apply owner/owner.toml");
+        send_deployment(&fixture, 1);
+        fixture.run_command(command);
+        let text = fixture.read_file("1/deployment.toml");
+        assert_refused(&fixture, command, "1/deployment.toml", [&text, &older_text, "the deployment file is older"]);
+    }
+}
+
+#[test]
+fn byte_order_marks_in_keys_and_certificates_change_nothing() {
+    let fixture = apply_examples();
+    for path in [
+        "1/privkey.pem",
+        "1/fullchain.pem",
+        "1/keys/ca.key",
+        "1/keys/ca.crt",
+        "1/deployment.toml",
+        "owner/keys/root.key",
+    ] {
+        fixture.write_file(path, format!("\u{feff}{}", fixture.read_file(path)));
+    }
+    assert_eq!(list_results(&fixture, "operator apply 1/operator.toml"), ["unchanged"; 3].join(" "));
+    fixture.run_command("node renew --dir 1/nodes/mirror --keys 1/keys");
+    fixture.run_command("owner rotate-signing-key --keys owner/keys");
+}
+
+#[test]
+fn a_variable_has_the_type_of_its_setting() {
+    let fixture = apply_examples();
+    replace_in_file(&fixture, "1/operator.toml", "id = 1", "id = '${NUMBER}'\nnodes_directory = '${NUMBER}'");
+    let settings = "name = '${NUMBER}'\nscan.thread_count = '${NUMBER}'\nneeds_public_certificate = '${FLAG}'";
+    replace_in_file(&fixture, "1/operator.toml", r#"name = "scan-b""#, settings);
+    let mut command = fixture.create_command("operator apply 1/operator.toml");
+    let output = command.env("NUMBER", "0x1").env("FLAG", "true").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(fixture.read_file("1/0x1/0x1/config.toml").contains("thread_count = 1\n"));
+}
+
+#[test]
+fn the_kernel_of_another_architecture_is_accepted() {
+    let fixture = apply_examples();
+    replace_in_file(&fixture, "1/operator.toml", r#"name = "scan-a""#, "name = 'scan-a'\nscan.kernel = 'avx512-gfni'");
+    replace_in_file(&fixture, "1/operator.toml", r#"name = "scan-b""#, "name = 'scan-b'\nscan.kernel = 'neon'");
+    assert_eq!(list_results(&fixture, "operator apply 1/operator.toml"), "unchanged changed: changed:");
+}
+
+#[test]
 fn a_remaining_publisher_keeps_its_directory() {
     let fixture = apply_examples();
     let (command, path) = ("owner apply owner/owner.toml", "owner/owner.toml");
@@ -327,6 +383,9 @@ fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
         [name, &add_setting("node.plaintext_listen = '0.0.0.0:8080'"), "must be a loopback address"],
         [name, "name = '../keys'", "must consist of ASCII letters"],
         [name, &add_setting("scan.threads = 1"), "scan_servers[1]: unknown field `threads`"],
+        [name, &add_setting("scan.kernel = 'avx3'"), "kernel \"avx3\" is unknown"],
+        [name, &add_setting("scan.core_share = 0.0"), "core_share 0 must be in"],
+        [name, &add_setting("scan.seed_addresses = ['a']"), "is not of the form host:port"],
         [name, &add_setting("scan.public_address = 'a:1'"), "`scan.public_address` cannot be set here"],
         [name, &add_setting("scan.shard = { index = 1, count = 2 }"), "has the shard count 1, but scan-b has 2"],
         [certificate, &format!("{certificate}\nscan.shard.count = 2"), "no scan server has shard 1 of 2"],
@@ -356,6 +415,7 @@ fn a_mistake_in_the_owners_file_is_refused_with_its_cause() {
         for mistake in [
             [last_publishers, "", "with only 2 of the 3 or more publishers"],
             ["p0.owner.example", "0.0.0.0", "publishers[0]: cannot advertise"],
+            ["p0.owner.example:7700\"", "p0.owner.example:7700\", edits.ack_quorum = 4", "edits.ack_quorum is 4"],
             ["relay-b.owner.example", "mirror.operator-3.example", "operator 3 and the owner both use the host"],
             ["https://relay-b", "http://relay-b", "must have the form https://"],
             ["needs_public_certificate = false", "", "relay-a has no public certificate"],

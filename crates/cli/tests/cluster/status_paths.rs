@@ -68,6 +68,15 @@ fn status_fails_only_when_some_kind_of_reader_has_no_path() {
 }
 
 #[test]
+fn status_names_a_relay_certificate_that_native_clients_reject() {
+    let fixture = Fixture::with_synthetic_cluster("--browser-tls");
+    fixture.wait_for_relays(7);
+    let config = ClientConfig { relay_ca_certificate_pem: None, ..fixture.load_client_config() };
+    let fault = &run_status(&fixture, &config, 0)["relays"][0]["faults"]["down"];
+    assert!(fault.as_str().unwrap().contains("certificate: UnknownIssuer"), "{fault}");
+}
+
+#[test]
 fn operators_without_a_public_port_serve_through_relays_and_count_as_down_directly() {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.wait_for_relays(7);

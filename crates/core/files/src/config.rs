@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use toml::de::DeTable;
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
 use tpir_protocol::deployment::{ClientConfig, EditorConfig};
 
-use crate::environment::{ReadVariable, expand_table};
+use crate::environment::{ReadVariable, deserialize_settings, expand_table};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -39,6 +40,11 @@ pub fn load_settings<T: DeserializeOwned + ResolvePaths>(path: &Path) -> Result<
     parse_file(path, Some(&|name| std::env::var(name).ok())).map(|config| resolve_all_paths(config, path))
 }
 
+/// Converts a `value` that [`load_settings`] has returned without knowing its type.
+pub fn parse_setting<T: DeserializeOwned>(value: &toml::Value) -> Result<T, toml::de::Error> {
+    deserialize_settings(DeValue::parse(&value.to_string())?)
+}
+
 /// Parses the file at `path` as it is.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     parse_file(path, None)
@@ -47,6 +53,12 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 /// The TOML parser keeps a CRLF inside a multi-line string, which would change the hash of a descriptor with its certificate.
 pub fn normalize_line_endings(text: &str) -> String {
     text.replace("\r\n", "\n")
+}
+
+/// Reads a file of keys or certificates without its byte order marks, of which concatenated files can have several. A PEM
+/// parser would skip the block after each. Text between the blocks may have any encoding.
+pub fn read_key_file(path: &Path) -> std::io::Result<String> {
+    Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', ""))
 }
 
 fn resolve_all_paths<T: ResolvePaths>(mut config: T, path: &Path) -> T {
@@ -64,11 +76,11 @@ fn parse_file<T: DeserializeOwned>(path: &Path, read_variable: Option<ReadVariab
     let convert_error =
         |error: toml::de::Error| create_error(error.span().map_or(0, |span| span.start), error.message());
     let mut table = DeTable::parse(&text).map_err(convert_error)?;
-    if let Some(read_variable) = read_variable {
-        expand_table(table.get_mut(), read_variable)
-            .map_err(|error| create_error(error.span().start, error.get_ref()))?;
-    }
-    T::deserialize(toml::Deserializer::from(table)).map_err(convert_error)
+    let Some(read_variable) = read_variable else {
+        return T::deserialize(toml::Deserializer::from(table)).map_err(convert_error);
+    };
+    expand_table(table.get_mut(), read_variable).map_err(|error| create_error(error.span().start, error.get_ref()))?;
+    deserialize_settings(Spanned::new(table.span(), DeValue::Table(table.into_inner()))).map_err(convert_error)
 }
 
 impl ResolvePaths for ClientConfig {

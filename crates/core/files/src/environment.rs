@@ -1,5 +1,8 @@
 //! `${NAME}` in the strings of a TOML document.
 
+use std::ops::Range;
+
+use serde::de::{DeserializeOwned, IntoDeserializer};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
@@ -20,7 +23,9 @@ fn expand_value(value: &mut Spanned<DeValue>, read_variable: ReadVariable) -> Re
             let expanded = expand_text(text, read_variable).map_err(|message| Spanned::new(span, message))?;
             let is_single_reference = text.starts_with("${") && text.find('}') == Some(text.len() - 1);
             let typed_value = is_single_reference.then(|| parse_value(&expanded)).flatten();
-            *value.get_mut() = typed_value.unwrap_or(DeValue::String(expanded.into()));
+            // A number or a Boolean may be meant as text, so `deserialize_settings` decides.
+            *value.get_mut() =
+                typed_value.filter(|value| !is_scalar(value)).unwrap_or(DeValue::String(expanded.into()));
             Ok(())
         }
         _ => Ok(()),
@@ -37,6 +42,37 @@ fn expand_text(mut text: &str, read_variable: ReadVariable) -> Result<String, St
         text = suffix;
     }
     Ok(expanded + text)
+}
+
+/// Deserialises `document`, in which a setting that is a number or a Boolean may be written as a string.
+///
+/// Only `T` knows the types, so each string that it rejects for its type is converted, and the document is read again.
+pub(crate) fn deserialize_settings<T: DeserializeOwned>(mut document: Spanned<DeValue>) -> Result<T, toml::de::Error> {
+    loop {
+        match T::deserialize(document.clone().into_deserializer()) {
+            Err(error)
+                if error.message().starts_with("invalid type: string")
+                    && error.span().is_some_and(|span| convert_string(&mut document, &span)) => {}
+            result => return result,
+        }
+    }
+}
+
+/// Returns whether `value` had a string at `span` that is now a number or a Boolean.
+fn convert_string(value: &mut Spanned<DeValue>, span: &Range<usize>) -> bool {
+    let is_at_span = value.span() == *span;
+    match value.get_mut() {
+        DeValue::Table(table) => table.iter_mut().any(|(_, value)| convert_string(value, span)),
+        DeValue::Array(array) => array.iter_mut().any(|element| convert_string(element, span)),
+        DeValue::String(text) if is_at_span => {
+            parse_value(text).filter(is_scalar).map(|scalar| *value.get_mut() = scalar).is_some()
+        }
+        _ => false,
+    }
+}
+
+fn is_scalar(value: &DeValue) -> bool {
+    value.is_integer() || value.is_float() || value.is_bool()
 }
 
 /// Returns `None` unless `text` is a TOML value. No setting is a date, so `2027-01-10` stays a string.
@@ -68,15 +104,29 @@ mod tests {
     }
 
     #[test]
-    fn a_single_reference_has_the_type_of_its_value_and_any_other_is_text() {
+    fn a_single_reference_may_be_an_array_and_any_other_is_text() {
         for (text, expected) in [
             (r#"a.b = ["${HOST}:${COUNT}", "${HOST}"]"#, r#"a.b = ["10.0.0.7:4", "10.0.0.7"]"#),
-            (r#"a = ["${COUNT}", "${COUNT}${COUNT}", "${QUOTED}", "${LIST}"]"#, r#"a = [4, "44", "4", ["a", "b"]]"#),
+            (r#"a = ["${COUNT}", "${COUNT}${COUNT}", "${QUOTED}", "${LIST}"]"#, r#"a = ["4", "44", "4", ["a", "b"]]"#),
             (r#"a = "${HOSTILE}""#, r#"a = "a\"\nb = \"${HOST}""#),
             (r#"a = "$HOST" # ${UNSET}"#, r#"a = "$HOST""#),
         ] {
             assert_eq!(expand_document(text), Ok(expected.parse().unwrap()));
         }
+    }
+
+    #[test]
+    fn a_string_gets_the_type_of_its_setting() {
+        let parse = |text| {
+            deserialize_settings::<(String, Option<u8>, Vec<bool>, f64)>(DeValue::parse(text).unwrap())
+                .map_err(|error| error.message().to_owned())
+        };
+        assert_eq!(
+            parse("['0x10', '0x10', ['true', false], '1.5']"),
+            Ok(("0x10".into(), Some(16), vec![true, false], 1.5))
+        );
+        assert_eq!(parse("['a', 'many', [], 1]"), Err("invalid type: string \"many\", expected u8".into()));
+        assert_eq!(parse("['a', '256', [], 1]"), Err("invalid value: integer `256`, expected u8".into()));
     }
 
     #[test]

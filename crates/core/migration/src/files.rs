@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tpir_files::sync_directory;
+use tpir_files::{LockedFile, sync_directory};
 use tpir_store::StoreError;
 use tpir_table::ManifestVerifier;
 
@@ -81,14 +81,14 @@ pub fn has_format_2_table(data_directory: &Path) -> Result<bool> {
 }
 
 /// Takes the lock that the stores of both releases hold, until the result is dropped.
-pub fn lock_directory(data_directory: &Path) -> Result<File> {
+pub fn lock_directory(data_directory: &Path) -> Result<LockedFile> {
     if !data_directory.is_dir() {
         return Err(StoreError::MissingDirectory(data_directory.into()).into());
     }
     let handle = File::open(data_directory).with_context(|| format!("cannot open {}", data_directory.display()))?;
-    match handle.try_lock() {
+    match LockedFile::try_lock(handle) {
         Err(TryLockError::WouldBlock) => Err(StoreError::Locked(data_directory.into()).into()),
-        result => Ok(result.map(|()| handle)?),
+        result => Ok(result?),
     }
 }
 

@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tpir_files::sync_directory;
+use tpir_files::{LockedFile, sync_directory};
 
 use crate::{Result, StoreError};
 
@@ -22,8 +22,7 @@ const DETACHED_MARKER: &str = "detached";
 
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    /// Holds the exclusive lock.
-    handle: File,
+    handle: LockedFile,
 }
 
 impl DataDirectory {
@@ -32,8 +31,7 @@ impl DataDirectory {
         if !path.is_dir() {
             return Err(StoreError::MissingDirectory(path.into()));
         }
-        let handle = File::open(path)?;
-        handle.try_lock().map_err(|error| match error {
+        let handle = LockedFile::try_lock(File::open(path)?).map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::Locked(path.into()),
             TryLockError::Error(error) => error.into(),
         })?;
@@ -65,7 +63,7 @@ impl DataDirectory {
     }
 
     pub fn count_free_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.handle)?;
+        let statistics = rustix::fs::fstatvfs(&*self.handle)?;
         // A file system without a size limit reports no blocks.
         Ok(if statistics.f_blocks == 0 { u64::MAX } else { statistics.f_bavail.saturating_mul(statistics.f_frsize) })
     }

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tpir_files::{STATE_DIRECTORY_VARIABLE, sync_directory};
+use tpir_files::{LockedFile, STATE_DIRECTORY_VARIABLE, sync_directory};
 use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, TableError, VerifiedManifest};
 
 use crate::checksum::{decode_checked, encode_checked};
@@ -26,8 +26,7 @@ const SLOT_COUNT: usize = 2;
 const FILE_NAME: &str = "high-water-mark";
 
 pub(crate) struct HighWaterMark {
-    /// Holds the exclusive lock.
-    file: File,
+    file: LockedFile,
     /// The index and the sequence number of the next slot. Held during a write.
     next_slot: Mutex<(usize, u64)>,
     content: Mutex<Content>,
@@ -148,13 +147,14 @@ impl HighWaterMark {
     }
 }
 
-fn read_locked_file(path: &Path, data_directory: &Path) -> io::Result<(File, Vec<u8>)> {
+fn read_locked_file(path: &Path, data_directory: &Path) -> io::Result<(LockedFile, Vec<u8>)> {
     let directory = std::path::absolute(path)?.with_file_name("").canonicalize()?;
     if directory.starts_with(data_directory.canonicalize()?) {
         return Err(io::Error::other("it is inside the data directory"));
     }
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    file.try_lock().map_err(|error| io::Error::other(format!("another node may be using it: {error}")))?;
+    let file = LockedFile::try_lock(file)
+        .map_err(|error| io::Error::other(format!("another node may be using it: {error}")))?;
     let file_bytes = file.metadata()?.len();
     if file_bytes > (SLOT_COUNT * SLOT_BYTES) as u64 {
         return Err(io::Error::other("it is too large to be a high-water mark"));

@@ -9,7 +9,6 @@ use http::Uri;
 use rustls::RootCertStore;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::net::lookup_host;
 use tokio_rustls::TlsConnector;
@@ -117,9 +116,10 @@ pub fn create_browser_tls_config(
 
 /// Reads a PEM file with one or more CA certificates.
 pub fn load_roots(path: &Path) -> Result<RootCertStore, TlsError> {
-    let create_error = |reason: String| TlsError::InvalidFile { path: path.into(), reason };
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates.map_err(|error| create_error(error.to_string()))?);
-    if roots.is_empty() { Err(create_error("it holds no CA certificate".into())) } else { Ok(roots) }
+    roots.add_parsable_certificates(crate::load_certificates(path)?);
+    if roots.is_empty() {
+        return Err(TlsError::InvalidFile { path: path.into(), reason: "it holds no CA certificate".into() });
+    }
+    Ok(roots)
 }

@@ -1,6 +1,5 @@
 //! A certificate chain and its private key, reloadable while in use.
 
-use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,7 +13,7 @@ use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tpir_files::{ResolvePaths, resolve_path};
 
-use crate::tls::{TlsError, get_crypto_provider};
+use crate::tls::{TlsError, get_crypto_provider, load_certificates, parse_pem_file};
 
 /// The PEM files of an [`Identity`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,14 +81,8 @@ impl ResolvesServerCert for Identity {
 
 /// Fails if the chain is empty or its leaf does not match the key.
 fn read_certified_key(files: &IdentityFiles) -> Result<CertifiedKey, TlsError> {
-    fn describe_failure(path: &Path, reason: impl Display) -> TlsError {
-        TlsError::InvalidFile { path: path.into(), reason: reason.to_string() }
-    }
-    let chain = CertificateDer::pem_file_iter(&files.certificate_file)
-        .and_then(Iterator::collect)
-        .map_err(|error| describe_failure(&files.certificate_file, error))?;
-    let key =
-        PrivateKeyDer::from_pem_file(&files.key_file).map_err(|error| describe_failure(&files.key_file, error))?;
+    let chain = load_certificates(&files.certificate_file)?;
+    let key = parse_pem_file(&files.key_file, PrivateKeyDer::from_pem_slice)?;
     CertifiedKey::from_der(chain, key, &get_crypto_provider())
-        .map_err(|error| describe_failure(&files.certificate_file, error))
+        .map_err(|error| TlsError::InvalidFile { path: files.certificate_file.clone(), reason: error.to_string() })
 }

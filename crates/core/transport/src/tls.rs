@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 pub use tpir_protocol::deployment::PEER_SERVER_NAME;
@@ -81,15 +81,17 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
 
 /// Reads the first certificate of a PEM file.
 pub fn load_certificate(path: &Path) -> Result<CertificateDer<'static>, TlsError> {
-    CertificateDer::from_pem_file(path)
-        .map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
+    parse_pem_file(path, CertificateDer::from_pem_slice)
 }
 
 /// Reads every certificate of a PEM file.
 pub fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
+    parse_pem_file(path, |bytes| CertificateDer::pem_slice_iter(bytes).collect())
+}
+
+pub(crate) fn parse_pem_file<T>(path: &Path, parse: fn(&[u8]) -> Result<T, pem::Error>) -> Result<T, TlsError> {
+    let result = tpir_files::read_key_file(path).map_err(pem::Error::Io).and_then(|text| parse(text.as_bytes()));
+    result.map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
 }
 
 /// Parses one CA certificate into a trust store that holds nothing else.

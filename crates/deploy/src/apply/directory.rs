@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use tpir_pir::OperatorId;
-use tpir_protocol::deployment::Deployment;
 use tpir_server_runtime::has_certificate_expired;
 use tpir_transport::{Identity, IdentityFiles};
 
 use super::Outcome;
 use super::node::NodePlan;
 use super::public_certificate::is_valid_for_host;
+use crate::deployment_file::DeploymentFile;
 use crate::file_names::{
     CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PUBLIC_KEY_FILE, RELAY_KEY_DIRECTORY,
     SIGNING_KEY,
@@ -63,9 +63,9 @@ impl Directories {
         ProgressMarker::new(&self.nodes_directory).create()
     }
 
-    /// Fails if an update would discard an edit, or take a node to another deployment or an older root document.
-    /// `deployment` is `None` if it is yet to be created.
-    pub fn check_nodes(&self, plans: &[NodePlan], deployment: Option<&Deployment>) -> Result<()> {
+    /// Fails if an update would discard an edit, or take a node to another deployment or an older deployment file.
+    /// `file` is `None` if it is yet to be created.
+    pub fn check_nodes(&self, plans: &[NodePlan], file: Option<&DeploymentFile>) -> Result<()> {
         for plan in plans {
             let directory = self.nodes_directory.join(&plan.name);
             check_config_file(&directory.join(NODE_CONFIG), plan)?;
@@ -79,25 +79,8 @@ impl Directories {
                 directory.display(),
                 key_directory.display()
             );
-            if let Some(deployment) = deployment.filter(|_| deployment_path.exists()) {
-                let present: Deployment = tpir_files::load_toml(&deployment_path)?;
-                ensure!(
-                    present.table_id == deployment.table_id,
-                    "{} belongs to another deployment",
-                    directory.display()
-                );
-                let [present_serial, serial] = [&present, deployment].map(|file| file.root_chain.get_claimed_serial());
-                ensure!(
-                    present_serial <= serial,
-                    "the deployment file has root document {serial}, but {} already has {present_serial}",
-                    directory.display()
-                );
-                // No command removes the relays' CA, and adding it raises no serial.
-                ensure!(
-                    present.relay_ca_certificate_pem.is_none() || deployment.relay_ca_certificate_pem.is_some(),
-                    "the deployment file is older than that of {}: it lacks `relay_ca_certificate_pem`",
-                    directory.display()
-                );
+            if let (Some(file), Some(present)) = (file, DeploymentFile::load_optional(&deployment_path)?) {
+                check_succession(&present, file, &directory)?;
             }
         }
         Ok(())
@@ -106,7 +89,7 @@ impl Directories {
     pub fn update_nodes(
         self,
         plans: &[NodePlan],
-        deployment: &Deployment,
+        file: &DeploymentFile,
         operator: Option<OperatorId>,
         mut next_steps: Vec<String>,
     ) -> Result<Outcome> {
@@ -114,7 +97,7 @@ impl Directories {
         let mut nodes = Vec::new();
         for plan in plans {
             let directory = self.nodes_directory.join(&plan.name);
-            let change = self.update_node(&directory, plan, deployment)?;
+            let change = self.update_node(&directory, plan, file)?;
             nodes.push((Process { name: plan.name.clone(), role: plan.role, operator, directory }, change));
         }
         for plan in plans.iter().filter(|plan| plan.config.get_node_config().public_identity.is_none()) {
@@ -139,12 +122,12 @@ impl Directories {
     }
 
     /// Writes `config.toml` last, so that a directory with that file is complete.
-    fn update_node(&self, directory: &Path, plan: &NodePlan, deployment: &Deployment) -> Result<Change> {
+    fn update_node(&self, directory: &Path, plan: &NodePlan, file: &DeploymentFile) -> Result<Change> {
         let (key_directory, is_new) = (self.get_key_directory(plan.role), !directory.join(NODE_CONFIG).exists());
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let update_file = |name: &str, text: &str, mode: FileMode| update_text(&directory.join(name), text, mode);
         update_file(CA_CERTIFICATE, &read_certificates_pem(&key_directory.join(CA_CERTIFICATE))?, FileMode::Public)?;
-        let mut has_new_settings = update_file(DEPLOYMENT, &toml::to_string(deployment)?, FileMode::Public)?;
+        let mut has_new_settings = update_file(DEPLOYMENT, &file.format_text()?, FileMode::Public)?;
         if plan.role == Role::Publisher {
             let signing_key = read_text(&key_directory.join(SIGNING_KEY))?;
             has_new_settings |= update_file(SIGNING_KEY, &signing_key, FileMode::Secret)?;
@@ -166,6 +149,24 @@ impl Directories {
             _ => Change::None,
         })
     }
+}
+
+/// Fails unless `file` may replace `present`, which is in the node directory `directory`.
+fn check_succession(present: &DeploymentFile, file: &DeploymentFile, directory: &Path) -> Result<()> {
+    let directory = directory.display();
+    ensure!(present.deployment.table_id == file.deployment.table_id, "{directory} belongs to another deployment");
+    let [present_serial, serial] = [present, file].map(|file| file.deployment.root_chain.get_claimed_serial());
+    ensure!(
+        present_serial <= serial,
+        "the deployment file has root document {serial}, but {directory} already has {present_serial}"
+    );
+    ensure!(
+        (present_serial, present.revision) <= (serial, file.revision) || present.deployment == file.deployment,
+        "the deployment file is older than that of {directory}: its `# Revision` is {}, not at least {}",
+        file.revision,
+        present.revision
+    );
+    Ok(())
 }
 
 /// Only a relay is verified under its host.

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
-use tpir_files::ResolvePaths;
+use tpir_files::{ResolvePaths, parse_setting};
 use tpir_transport::IdentityFiles;
 
 use super::public_certificate::PublicCertificate;
@@ -45,7 +45,7 @@ impl NodeTable {
     }
 
     pub fn take_optional<T: DeserializeOwned>(&mut self, key: &str) -> Result<Option<T>> {
-        self.0.remove(key).map(Value::try_into).transpose().with_context(|| format!("`{key}` is invalid"))
+        self.0.remove(key).as_ref().map(parse_setting).transpose().with_context(|| format!("`{key}` is invalid"))
     }
 
     /// `host` and `port` are those that the node advertises. `base_directory` holds the organisation's file.
@@ -81,7 +81,7 @@ impl NodeTable {
         let mut table = Table::try_from(options.into_config(node)?)?;
         merge_tables(&mut table, self.0);
         let config = RoleConfig::from_table(role, table)?;
-        config.get_node_config().check_plaintext_listener()?;
+        config.check_settings()?;
         let lacks_public_certificate = needs_public_certificate && config.get_node_config().public_identity.is_none();
         Ok(NodePlan { name, role, host, config, public_certificate, lacks_public_certificate })
     }

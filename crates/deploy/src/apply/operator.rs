@@ -17,6 +17,7 @@ use super::{Outcome, get_default_key_directory, get_default_nodes_directory, rem
 use crate::addresses::{
     check_separate_hosts, list_operator_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address,
 };
+use crate::deployment_file::DeploymentFile;
 use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, DESCRIPTOR};
 use crate::files::{FileMode, ProgressMarker, read_certificates_pem, update_toml};
 use crate::{OperatorOptions, RoleConfig, RoleOptions, create_operator};
@@ -60,18 +61,19 @@ pub fn apply_operator_file(path: &Path) -> Result<Outcome> {
     let file: OperatorFile = tpir_files::load_settings(path)?;
     let (id, deployment_file) = (file.id, file.deployment_file.clone());
     let directories = Directories::new(file.key_directory.clone(), file.nodes_directory.clone());
-    let deployment = deployment_file.exists().then(|| load_deployment(&deployment_file)).transpose()?;
-    let (options, plans) = plan_operator(file, path.parent().unwrap_or(Path::new("")), deployment.as_ref())
+    let received = deployment_file.exists().then(|| load_deployment(&deployment_file)).transpose()?;
+    let deployment = received.as_ref().map(|received| &received.deployment);
+    let (options, plans) = plan_operator(file, path.parent().unwrap_or(Path::new("")), deployment)
         .with_context(|| format!("cannot apply {}", path.display()))?;
-    directories.check_nodes(&plans, deployment.as_ref())?;
+    directories.check_nodes(&plans, received.as_ref())?;
 
     let descriptor = update_descriptor(&directories.key_directory, options)?;
     let send_descriptor = format!("Send {} to the owner", directories.key_directory.join(DESCRIPTOR).display());
-    let Some(deployment) = deployment else {
+    let Some(received) = received else {
         let step = format!("{send_descriptor}. Repeat this command once you have {}.", deployment_file.display());
         return Ok(Outcome { nodes_directory: directories.nodes_directory, nodes: Vec::new(), next_steps: vec![step] });
     };
-    let listed = deployment.get_operator(id);
+    let listed = received.deployment.get_operator(id);
     ensure!(
         listed.ca_certificate_pem == descriptor.ca_certificate_pem,
         "operator {id} of {} is {:?}, with other keys. {send_descriptor} if you replace it, or correct `id`",
@@ -80,13 +82,13 @@ pub fn apply_operator_file(path: &Path) -> Result<Outcome> {
     );
     let step =
         (*listed != descriptor).then(|| format!("{send_descriptor}: the deployment file lists another version."));
-    directories.update_nodes(&plans, &deployment, Some(id), step.into_iter().collect())
+    directories.update_nodes(&plans, &received, Some(id), step.into_iter().collect())
 }
 
-fn load_deployment(path: &Path) -> Result<Deployment> {
-    let deployment: Deployment = tpir_files::load_toml(path)?;
-    deployment.verify_root().with_context(|| format!("{} has an invalid root chain", path.display()))?;
-    Ok(deployment)
+fn load_deployment(path: &Path) -> Result<DeploymentFile> {
+    let file = DeploymentFile::load(path)?;
+    file.deployment.verify_root().with_context(|| format!("{} has an invalid root chain", path.display()))?;
+    Ok(file)
 }
 
 fn plan_operator(

@@ -17,6 +17,7 @@ use super::{Outcome, get_default_key_directory, get_default_nodes_directory, rem
 use crate::addresses::{
     check_separate_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address, parse_url_host,
 };
+use crate::deployment_file::DeploymentFile;
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, NODE_CONFIG, ROOT_KEY};
 use crate::files::ProgressMarker;
 use crate::owner::{check_operator_ids, set_publishers, validate_deployment};
@@ -71,8 +72,9 @@ pub fn apply_owner_file(path: &Path, root_key_file: Option<&Path>) -> Result<Out
     let plan = plan_owner(file, path.parent().unwrap_or(Path::new("")))
         .with_context(|| format!("cannot apply {}", path.display()))?;
     let deployment_file = directories.key_directory.join(DEPLOYMENT);
-    let former = deployment_file.exists().then(|| tpir_files::load_toml(&deployment_file)).transpose()?;
+    let former = DeploymentFile::load_optional(&deployment_file)?;
     directories.check_nodes(&plan.nodes, former.as_ref())?;
+    let former = former.map(|former| former.deployment);
 
     let key_directory = &directories.key_directory;
     let is_first_run = !directories.nodes_directory.exists();
@@ -85,9 +87,10 @@ pub fn apply_owner_file(path: &Path, root_key_file: Option<&Path>) -> Result<Out
     if former.as_ref().map_or(&[][..], |former| &former.relay_urls) != plan.relay_urls {
         set_relay_urls(key_directory, &plan.relay_urls)?;
     }
-    let deployment: Deployment = tpir_files::load_toml(&deployment_file)?;
+    let current = DeploymentFile::load(&deployment_file)?;
+    let deployment = &current.deployment;
     let document = deployment.verify_root()?;
-    let has_new_client_config = write_derived_files(key_directory, &deployment, &document)?;
+    let has_new_client_config = write_derived_files(key_directory, deployment, &document)?;
 
     let (mut next_steps, root_key_path) = (Vec::new(), key_directory.join(ROOT_KEY));
     if root_key_path.exists() {
@@ -107,14 +110,14 @@ pub fn apply_owner_file(path: &Path, root_key_file: Option<&Path>) -> Result<Out
     } else if directories.was_interrupted {
         next_steps.push(format!("If the interrupted run changed the publishers, follow {runbook_step}."));
     }
-    if is_first_run || directories.was_interrupted || has_new_client_config || former.as_ref() != Some(&deployment) {
+    if is_first_run || directories.was_interrupted || has_new_client_config || former.as_ref() != Some(deployment) {
         next_steps.push(format!(
             "Send {} to the operators. Publish {} once the nodes run.",
             deployment_file.display(),
             key_directory.join(CLIENT_CONFIG).display()
         ));
     }
-    directories.update_nodes(&plan.nodes, &deployment, None, next_steps)
+    directories.update_nodes(&plan.nodes, &current, None, next_steps)
 }
 
 fn plan_owner(file: OwnerFile, base_directory: &Path) -> Result<OwnerPlan> {

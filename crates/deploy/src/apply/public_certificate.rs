@@ -12,7 +12,7 @@ use tpir_transport::{Identity, IdentityFiles};
 use super::node::NodePlan;
 use crate::addresses::parse_url_host;
 use crate::file_names::{PUBLIC_CERTIFICATE, PUBLIC_KEY_FILE};
-use crate::files::{FileMode, read_certificates_pem, read_text, update_text};
+use crate::files::{FileMode, read_certificates_pem, read_key, update_text};
 
 pub(crate) struct PublicCertificate {
     chain_pem: String,
@@ -27,7 +27,7 @@ impl PublicCertificate {
         ensure!(!has_certificate_expired(&leaf)?, "{} has expired", files.certificate_file.display());
         Ok(Self {
             chain_pem: read_certificates_pem(&files.certificate_file)?,
-            key_pem: read_text(&files.key_file)?,
+            key_pem: read_key(&files.key_file)?,
             leaf,
         })
     }

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit};
 use tpir_device::DeviceName;
+use tpir_files::LockedFile;
 use tpir_files::sync_directory;
 use tpir_kernel::Kernel;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
@@ -60,8 +61,8 @@ impl Cluster {
         ensure!(!options.host.is_unspecified(), "the host must be an address that clients can connect to");
         let (ports, port_reservation) = reserve_ports(options)?;
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let lock = File::open(directory)?;
-        lock.try_lock().with_context(|| format!("another process is creating a cluster in {}", directory.display()))?;
+        let _lock = LockedFile::try_lock(File::open(directory)?)
+            .with_context(|| format!("another process is creating a cluster in {}", directory.display()))?;
         let staging_directory = directory.join(STAGING_DIRECTORY);
         if staging_directory.exists() {
             fs::remove_dir_all(&staging_directory)?;

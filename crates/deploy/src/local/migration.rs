@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use tpir_files::LockedFile;
 use tpir_migration::{Format1Files, has_format_2_table};
 
 use super::{Cluster, Process};
@@ -17,8 +18,8 @@ impl Cluster {
         if list_source_directories(&configs)?.is_empty() {
             return Ok(None);
         }
-        let lock = File::open(&self.directory)?;
-        lock.try_lock().with_context(|| format!("another process is migrating {}", self.directory.display()))?;
+        let _lock = LockedFile::try_lock(File::open(&self.directory)?)
+            .with_context(|| format!("another process is migrating {}", self.directory.display()))?;
         let source_directories = list_source_directories(&configs)?;
         if source_directories.is_empty() {
             return Ok(None);

@@ -16,6 +16,7 @@ type NamedAlgorithm = (&'static str, Box<dyn Algorithm>);
 /// Fastest first.
 static SUPPORTED_ALGORITHMS: LazyLock<Vec<NamedAlgorithm>> = LazyLock::new(|| {
     fn attach_name(name: &'static str, algorithm: Option<impl Algorithm + 'static>) -> Option<NamedAlgorithm> {
+        debug_assert!(Kernel::NAMES.contains(&name));
         Some((name, Box::new(algorithm?)))
     }
     let algorithms = [
@@ -42,6 +43,9 @@ pub struct Kernel {
 }
 
 impl Kernel {
+    /// The names of the kernels of every architecture.
+    pub const NAMES: [&str; 6] = ["avx512-gfni", "avx2-gfni", "avx512", "avx2", "neon", "portable"];
+
     /// Returns the fastest supported kernel.
     pub fn detect() -> Self {
         Self::supported()[0]
@@ -52,7 +56,7 @@ impl Kernel {
         SUPPORTED_ALGORITHMS.iter().map(|(name, algorithm)| Self { name, algorithm: algorithm.as_ref() }).collect()
     }
 
-    /// Returns the name that [`FromStr`] accepts: `avx512-gfni`, `avx2-gfni`, `avx512`, `avx2`, `neon` or `portable`.
+    /// Returns the name that [`FromStr`] accepts, which is one of [`Self::NAMES`].
     pub fn name(self) -> &'static str {
         self.name
     }

@@ -3,11 +3,16 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::Path;
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tpir_device::DeviceName;
 use tpir_files::ResolvePaths;
+use tpir_kernel::Kernel;
+use tpir_protocol::deployment::split_address;
 use tpir_protocol::feed::Shard;
 use tpir_server_runtime::NodeConfig;
+
+const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,6 +66,29 @@ impl Default for ScanSettings {
             max_query_memory_mib: const { NonZeroU32::new(512).unwrap() },
             shard: Shard::WHOLE,
         }
+    }
+}
+
+impl ScanSettings {
+    /// Fails for a setting that is invalid on every host.
+    pub fn check_settings(&self) -> Result<()> {
+        let single_addresses = [&self.mirror_address, &self.public_address, &self.peer_address].into_iter().flatten();
+        for address in single_addresses.chain(self.seed_addresses.iter().flatten()) {
+            split_address(address)?;
+        }
+        let shard = self.shard;
+        ensure!(shard.is_valid(), "shard.index {} must be less than shard.count {}", shard.index, shard.count);
+        if let Some(core_share) = self.core_share {
+            ensure!(CORE_SHARE_RANGE.contains(&core_share), "core_share {core_share} must be in {CORE_SHARE_RANGE:?}");
+        }
+        if let Some(kernel) = self.kernel.as_deref() {
+            ensure!(
+                Kernel::NAMES.contains(&kernel),
+                "kernel {kernel:?} is unknown, expected one of {:?}",
+                Kernel::NAMES
+            );
+        }
+        Ok(())
     }
 }
 

@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tpir_kernel::Kernel;
-use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
 use tpir_scan_engine::{Engine, EngineSettings};
 use tpir_server_runtime::{LinkHandler, LoadController, Node};
@@ -43,15 +42,11 @@ const SHARED_HOST_CPU_FRACTION: f64 = 0.6;
 /// The target pass is `max_backlog_ms` divided by this. Idle cores are spent on short passes, but still shorter ones
 /// take the cores that connections need.
 const PASS_DIVISOR: u32 = 10;
-const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 /// Runs a scan server until it is told to shut down.
 pub fn run(config: Config) -> Result<()> {
     let scan = &config.scan;
-    let single_addresses = [&scan.mirror_address, &scan.public_address, &scan.peer_address].into_iter().flatten();
-    for address in single_addresses.chain(scan.seed_addresses.iter().flatten()) {
-        split_address(address)?;
-    }
+    scan.check_settings()?;
     let max_delay = Duration::from_millis(scan.max_backlog_ms.get().into());
     let settings = create_engine_settings(scan, max_delay)?;
     let direct_query_count = Arc::<AtomicUsize>::default();
@@ -181,10 +176,6 @@ async fn serve(
 
 fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<EngineSettings> {
     let shard = scan.shard;
-    ensure!(shard.is_valid(), "shard.index {} must be less than shard.count {}", shard.index, shard.count);
-    if let Some(core_share) = scan.core_share {
-        ensure!(CORE_SHARE_RANGE.contains(&core_share), "core_share {core_share} must be in {CORE_SHARE_RANGE:?}");
-    }
     let kernel = scan.kernel.as_deref().map_or_else(|| Ok(Kernel::detect()), str::parse)?;
     let thread_count: u32 = scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get().try_into()?;
     let core_count = scan.core_share.unwrap_or(f64::INFINITY).min(thread_count.into());

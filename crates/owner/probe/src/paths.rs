@@ -9,7 +9,8 @@ use futures::future::{join, join_all};
 use http::Request;
 use tokio::time::timeout;
 use tpir_client::{
-    ClientConfig, ClientError, ClientFactory, ClientOptions, EndpointPolicy, Refusal, RefusalReason, Transport,
+    ClientConfig, ClientError, ClientFactory, ClientOptions, EndpointPolicy, NetError, Refusal, RefusalReason,
+    Transport,
 };
 use tpir_protocol::lookup::RELEASE_PATH;
 use tpir_transport::browser::RelayTls;
@@ -17,7 +18,7 @@ use tpir_transport::browser::RelayTls;
 use crate::browser::CHECK_TIMEOUT;
 use crate::browser_transport::BrowserTransport;
 use crate::reader::{LOOKUP_TIMEOUT, generate_key};
-use crate::release::{MAX_RELEASE_BYTES, read_release};
+use crate::release::{MAX_RELEASE_BYTES, RELEASE_TIMEOUT, read_release};
 use crate::report::sanitize_evidence;
 use crate::{BrowserUrlReport, Fault, Probe, RelayReport, Report};
 
@@ -51,10 +52,15 @@ impl Probe {
         let native_lookup = async {
             let factory = ClientFactory::new(&config)?;
             let transport = (self.wrap)(Arc::new(factory.create_transport(Arc::default())));
-            let version = fetch_random_key(&factory, transport.clone(), EndpointPolicy::Sticky).await?;
+            let result = fetch_random_key(&factory, transport.clone(), EndpointPolicy::Sticky).await;
             let (latency, request) = (started_at.elapsed(), Request::get([url, RELEASE_PATH].concat()));
             let reply = transport.fetch_from_relay(url, request.body(Default::default())?, MAX_RELEASE_BYTES);
-            anyhow::Ok((version, latency, read_release(reply.map_ok(|reply| reply.body)).await))
+            match result {
+                Ok(version) => anyhow::Ok((version, latency, read_release(reply.map_ok(|reply| reply.body)).await)),
+                Err(error) => {
+                    Err(explain_relay_failure(error, timeout(RELEASE_TIMEOUT, reply).await.ok().and_then(Result::err)))
+                }
+            }
         };
         let browser_lookup = async {
             if serves_browsers {
@@ -72,13 +78,7 @@ impl Probe {
                 (report.endpoint.version, report.endpoint.release) = (Some(version), release);
                 report.endpoint.record_latency(latency);
             }
-            Err(error) => match error.downcast_ref() {
-                // The refusal's own text names `direct_fallback`, which only this check has set.
-                Some(Refusal { reason: RefusalReason::RelaysFailed(cause), .. }) => {
-                    report.endpoint.add_fault(Fault::Down, format_args!("a lookup failed because {cause}"));
-                }
-                _ => report.endpoint.add_fault(Fault::Down, error),
-            },
+            Err(error) => report.endpoint.add_fault(Fault::Down, error),
         }
         if let Some(error) = browser_result.err().filter(|_| serves_native_clients) {
             report.endpoint.add_fault(Fault::Failing, error.context("a browser's lookup failed"));
@@ -103,6 +103,17 @@ impl Probe {
             Some(error) => anyhow!("{refusal}; the latest error was at {error}"),
             None => refusal,
         })
+    }
+}
+
+/// A refusal has only the category of a relay's failure. `request_error`, from another request to that relay, has details
+/// such as a rejected certificate.
+fn explain_relay_failure(error: anyhow::Error, request_error: Option<NetError>) -> anyhow::Error {
+    // The refusal's own text names `direct_fallback`, which only the check of a relay has set.
+    let Some(Refusal { reason: RefusalReason::RelaysFailed(cause), .. }) = error.downcast_ref() else { return error };
+    match request_error {
+        Some(request_error) => anyhow!("a native client's lookup failed because {cause}: {request_error}"),
+        None => anyhow!("a native client's lookup failed because {cause}"),
     }
 }
 

@@ -9,7 +9,7 @@ use tpir_protocol::lookup::RELEASE_PATH;
 use tpir_transport::HttpClient;
 
 pub(crate) const MAX_RELEASE_BYTES: usize = 80;
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns `None` if the node is unreachable, or is of release 0.3.1, which does not say.
 pub async fn fetch_release(client: &HttpClient) -> Option<String> {

@@ -125,6 +125,11 @@ impl Config {
             replica_index < replica_count,
             "replica_index is {replica_index}, but the deployment has {replica_count} publishers"
         );
+        self.check_settings()
+    }
+
+    /// Fails for a setting that is invalid in every deployment.
+    pub fn check_settings(&self) -> Result<()> {
         let ack_quorum = self.edits.ack_quorum;
         ensure!(
             (QUORUM_SIZE..=OPERATOR_COUNT).contains(&ack_quorum),
@@ -151,7 +156,7 @@ impl Config {
 
 /// Reads a signing key or a root key.
 pub fn load_signing_key(path: &Path) -> Result<SigningKey> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = tpir_files::read_key_file(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut seed = [0; 32];
     ensure!(hex::decode_to_slice(text.trim(), &mut seed).is_ok(), "{} must hold 64 hexadecimal digits", path.display());
     Ok(SigningKey::from_bytes(&seed))
