@@ -236,11 +236,16 @@ fn print_report(report: &Report) -> Result<()> {
     if let Some(reason) = &report.lookups.privacy_failure {
         writeln!(stdout(), "Lookups are not private: {reason}.")?;
     }
+    let relays = &report.lookups.relays;
     match (&report.lookups.lookup_refusal, &report.lookups.fallback_refusal) {
         (Some(reason), _) => writeln!(stdout(), "Lookups are refused: {reason}.")?,
         (None, Some(reason)) => {
             writeln!(stdout(), "Lookups work, but readers have no fallback from the relays: {reason}.")?
         }
+        (None, None) if !relays.is_empty() && !relays.iter().any(|relay| relay.serves_native_clients) => writeln!(
+            stdout(),
+            "Lookups work, but no relay serves native clients, so the operators see their addresses."
+        )?,
         (None, None) => writeln!(stdout(), "Lookups work.")?,
     }
     let summary = match &report.edits {

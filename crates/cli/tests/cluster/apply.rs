@@ -310,6 +310,25 @@ fn the_kernel_of_another_architecture_is_accepted() {
 }
 
 #[test]
+fn each_result_says_what_the_node_needs() {
+    let fixture = apply_examples();
+    let (command, path) = ("owner apply owner/owner.toml --root-key owner/keys/root.key", "owner/owner.toml");
+    for (old, new, expected_result) in [("scan-b.", "scan-c.", "updated:"), ("mirror.", "moved.", "changed:")] {
+        replace_in_file(&fixture, "owner/descriptors/1.toml", old, new);
+        assert_eq!(list_results(&fixture, command), [expected_result; 7].join(" "));
+    }
+    fixture.run_command("owner rotate-signing-key --keys owner/keys");
+    assert_eq!(list_results(&fixture, command), "changed: ".repeat(5) + "updated: updated:");
+    replace_in_file(&fixture, path, r#", { address = "p4.owner.example:7700" }"#, "");
+    assert_eq!(list_results(&fixture, command), "resized: ".repeat(4) + "changed: changed:");
+
+    fixture.write_file(path, fixture.read_file(path) + "relay.page_directory = 'site'");
+    fs::create_dir(fixture.get_path("owner/nodes/relay-a/site")).unwrap();
+    let stderr = String::from_utf8(fixture.assert_exit_code(command, 0).stderr).unwrap();
+    assert!(stderr.contains("Export the page to owner/nodes/relay-b/site") && !stderr.contains("relay-a"), "{stderr}");
+}
+
+#[test]
 fn a_remaining_publisher_keeps_its_directory() {
     let fixture = apply_examples();
     let (command, path) = ("owner apply owner/owner.toml", "owner/owner.toml");
@@ -389,7 +408,11 @@ fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
         [name, &add_setting("scan.public_address = 'a:1'"), "`scan.public_address` cannot be set here"],
         [name, &add_setting("scan.shard = { index = 1, count = 2 }"), "has the shard count 1, but scan-b has 2"],
         [certificate, &format!("{certificate}\nscan.shard.count = 2"), "no scan server has shard 1 of 2"],
-        ["id = 1", "id = 1\nkey_directory = 'lost'", "was created with other keys"],
+        ["id = 1", "id = 1\nkey_directory = '../2/keys'", "was created with other keys"],
+        ["id = 1", "id = 1\nkey_directory = 'lost'", "lost, which does not exist"],
+        ["id = 1", "id = 1\nkey_directory = '../1/nodes/mirror/keys'", "no server may have the CA key"],
+        ["mirror.operator-1.example", "localhost", "other machines cannot reach a loopback host"],
+        ["\"privkey.pem", "\"fullchain.pem", "it holds no unencrypted private key"],
     ] {
         assert_refused(&fixture, command, "1/operator.toml", mistake);
     }

@@ -74,6 +74,8 @@ fn status_names_a_relay_certificate_that_native_clients_reject() {
     let config = ClientConfig { relay_ca_certificate_pem: None, ..fixture.load_client_config() };
     let fault = &run_status(&fixture, &config, 0)["relays"][0]["faults"]["down"];
     assert!(fault.as_str().unwrap().contains("certificate: UnknownIssuer"), "{fault}");
+    let text = String::from_utf8(fixture.run_command("status --config changed.toml --max-latency-ms 60000")).unwrap();
+    assert!(text.contains("no relay serves native clients"), "{text}");
 }
 
 #[test]

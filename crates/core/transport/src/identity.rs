@@ -82,7 +82,7 @@ impl ResolvesServerCert for Identity {
 /// Fails if the chain is empty or its leaf does not match the key.
 fn read_certified_key(files: &IdentityFiles) -> Result<CertifiedKey, TlsError> {
     let chain = load_certificates(&files.certificate_file)?;
-    let key = parse_pem_file(&files.key_file, PrivateKeyDer::from_pem_slice)?;
+    let key = parse_pem_file(&files.key_file, "unencrypted private key", PrivateKeyDer::from_pem_slice)?;
     CertifiedKey::from_der(chain, key, &get_crypto_provider())
         .map_err(|error| TlsError::InvalidFile { path: files.certificate_file.clone(), reason: error.to_string() })
 }

@@ -81,17 +81,26 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
 
 /// Reads the first certificate of a PEM file.
 pub fn load_certificate(path: &Path) -> Result<CertificateDer<'static>, TlsError> {
-    parse_pem_file(path, CertificateDer::from_pem_slice)
+    parse_pem_file(path, "certificate", CertificateDer::from_pem_slice)
 }
 
 /// Reads every certificate of a PEM file.
 pub fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    parse_pem_file(path, |bytes| CertificateDer::pem_slice_iter(bytes).collect())
+    parse_pem_file(path, "certificate", |bytes| CertificateDer::pem_slice_iter(bytes).collect())
 }
 
-pub(crate) fn parse_pem_file<T>(path: &Path, parse: fn(&[u8]) -> Result<T, pem::Error>) -> Result<T, TlsError> {
+/// `item_name` says what `parse` looks for.
+pub(crate) fn parse_pem_file<T>(
+    path: &Path,
+    item_name: &str,
+    parse: fn(&[u8]) -> Result<T, pem::Error>,
+) -> Result<T, TlsError> {
     let result = tpir_files::read_key_file(path).map_err(pem::Error::Io).and_then(|text| parse(text.as_bytes()));
-    result.map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
+    let describe_error = |error| match error {
+        pem::Error::NoItemsFound => format!("it holds no {item_name} in PEM format"),
+        other => other.to_string(),
+    };
+    result.map_err(|error| TlsError::InvalidFile { path: path.into(), reason: describe_error(error) })
 }
 
 /// Parses one CA certificate into a trust store that holds nothing else.

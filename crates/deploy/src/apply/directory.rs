@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use tpir_pir::OperatorId;
+use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_server_runtime::has_certificate_expired;
 use tpir_transport::{Identity, IdentityFiles};
 
@@ -28,8 +29,12 @@ pub enum Change {
     Created,
     /// The node must restart.
     Settings,
+    /// The publisher cannot restart with its Raft log.
+    GroupSize,
     /// The node must reload its certificates.
     Certificates,
+    /// A running node receives the same from `tpir owner publish`.
+    RootDocument,
     None,
 }
 
@@ -38,6 +43,8 @@ impl Change {
         match self {
             Self::Created => "created",
             Self::Settings => "changed: restart the node",
+            Self::GroupSize => "resized: stop all publishers and delete each raft.redb, as the runbook says",
+            Self::RootDocument => "updated: the node needs no restart",
             Self::Certificates => "new certificate: reload the node",
             Self::None => "unchanged",
         }
@@ -71,6 +78,17 @@ impl Directories {
             check_config_file(&directory.join(NODE_CONFIG), plan)?;
             let (ca_path, deployment_path) = (directory.join(CA_CERTIFICATE), directory.join(DEPLOYMENT));
             let key_directory = self.get_key_directory(plan.role);
+            ensure!(
+                !resolve_links(&self.key_directory)?.starts_with(resolve_links(&directory)?),
+                "`key_directory` is inside {}, which is copied to a server; no server may have the CA key",
+                directory.display()
+            );
+            ensure!(
+                !ca_path.exists() || key_directory.exists(),
+                "{} was created with the keys in {}, which does not exist; restore it",
+                directory.display(),
+                key_directory.display()
+            );
             ensure!(
                 !ca_path.exists()
                     || read_certificates_pem(&ca_path).ok()
@@ -107,6 +125,17 @@ impl Directories {
                 next_steps.push(format!("{} is no longer used. Delete it, also on the node's host.", path.display()));
             }
         }
+        for plan in plans {
+            // An absolute path is one on the node's host.
+            if let RoleConfig::Relay(config) = &plan.config
+                && let Some(page_directory) = config.relay.page_directory.as_ref().filter(|path| path.is_relative())
+                && let path = self.nodes_directory.join(&plan.name).join(page_directory)
+                && !path.exists()
+            {
+                next_steps
+                    .push(format!("Export the page to {} first. That relay cannot start without it.", path.display()));
+            }
+        }
         for entry in fs::read_dir(&self.nodes_directory)? {
             let path = entry?.path();
             if path.join(NODE_CONFIG).exists() && nodes.iter().all(|(process, _)| process.directory != path) {
@@ -127,7 +156,11 @@ impl Directories {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let update_file = |name: &str, text: &str, mode: FileMode| update_text(&directory.join(name), text, mode);
         update_file(CA_CERTIFICATE, &read_certificates_pem(&key_directory.join(CA_CERTIFICATE))?, FileMode::Public)?;
-        let mut has_new_settings = update_file(DEPLOYMENT, &file.format_text()?, FileMode::Public)?;
+        let former = DeploymentFile::load_optional(&directory.join(DEPLOYMENT))?.map(|former| former.deployment);
+        let has_new_deployment = update_file(DEPLOYMENT, &file.format_text()?, FileMode::Public)?;
+        let mut has_new_settings = former.as_ref().is_none_or(|former| needs_restart(former, &file.deployment));
+        let is_resized = plan.role == Role::Publisher
+            && former.is_some_and(|former| former.publishers.len() != file.deployment.publishers.len());
         if plan.role == Role::Publisher {
             let signing_key = read_text(&key_directory.join(SIGNING_KEY))?;
             has_new_settings |= update_file(SIGNING_KEY, &signing_key, FileMode::Secret)?;
@@ -142,13 +175,33 @@ impl Directories {
         }
         let settings = toml::to_string(&plan.config)?;
         has_new_settings |= update_file(NODE_CONFIG, &(format_header(&settings) + &settings), FileMode::Public)?;
-        Ok(match (is_new, has_new_settings || self.was_interrupted, has_new_certificate) {
-            (true, _, _) => Change::Created,
-            (_, true, _) => Change::Settings,
-            (_, _, true) => Change::Certificates,
-            _ => Change::None,
-        })
+        let changes = [
+            (is_new, Change::Created),
+            (is_resized, Change::GroupSize),
+            (has_new_settings || self.was_interrupted, Change::Settings),
+            (has_new_certificate, Change::Certificates),
+            (has_new_deployment, Change::RootDocument),
+        ];
+        Ok(changes.into_iter().find_map(|(applies, change)| applies.then_some(change)).unwrap_or(Change::None))
     }
+}
+
+/// Returns whether `current` differs from `former` in more than what running nodes learn from a root document.
+fn needs_restart(former: &Deployment, current: &Deployment) -> bool {
+    let operators = former.operators.iter().zip(&current.operators).map(|(former, current)| OperatorDescriptor {
+        mirror_address: former.mirror_address.clone(),
+        ca_certificate_pem: former.ca_certificate_pem.clone(),
+        ..current.clone()
+    });
+    let (publisher_key, root_chain) = (current.publisher_key, current.root_chain.clone());
+    *current != Deployment { publisher_key, root_chain, operators: operators.collect(), ..former.clone() }
+}
+
+/// Returns the absolute form of `path`, with the links and each `..` of its existing part resolved.
+fn resolve_links(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let resolve = |ancestor: &Path| Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?));
+    path.ancestors().find_map(resolve).with_context(|| format!("cannot resolve {}", path.display()))
 }
 
 /// Fails unless `file` may replace `present`, which is in the node directory `directory`.

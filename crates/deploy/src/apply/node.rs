@@ -108,7 +108,7 @@ pub(super) fn plan_nodes<T>(
     plans.collect()
 }
 
-/// Fails if two of `plans` have the same name, or listen on the same port of one host.
+/// Fails if two of `plans` have the same name, listen on the same port of one host, or if only one has a loopback host.
 pub(super) fn check_distinct_nodes(plans: &[NodePlan]) -> Result<()> {
     let list_listeners = |plan: &NodePlan| {
         let node = plan.config.get_node_config();
@@ -117,6 +117,14 @@ pub(super) fn check_distinct_nodes(plans: &[NodePlan]) -> Result<()> {
     for (index, plan) in plans.iter().enumerate() {
         for earlier in &plans[..index] {
             ensure!(earlier.name != plan.name, "two nodes have the name {:?}", plan.name);
+            ensure!(
+                is_loopback_host(&earlier.host) == is_loopback_host(&plan.host),
+                "{} has the host {} and {} has {}, but other machines cannot reach a loopback host",
+                earlier.name,
+                earlier.host,
+                plan.name,
+                plan.host
+            );
             // Relays on different hosts may share the URL of a load balancer.
             if earlier.host == plan.host && plan.role != Role::Relay {
                 let shared = list_listeners(plan).into_iter().find(|address| list_listeners(earlier).contains(address));

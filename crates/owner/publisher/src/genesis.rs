@@ -102,7 +102,11 @@ pub fn initialize_data_directory(config: &Config) -> Result<()> {
     for entry in directory.read_dir()? {
         // mkfs creates `lost+found` at the root of an ext4 volume.
         let name = entry?.file_name();
-        ensure!(name == "lost+found", "data directory {} is not empty: it holds {name:?}", directory.display());
+        ensure!(
+            name == "lost+found",
+            "data directory {} is not empty: it holds {name:?}. A replica that has run needs no `node init`",
+            directory.display()
+        );
     }
     Ok(())
 }

@@ -16,6 +16,8 @@ use bytes::Bytes;
 use tpir_protocol::relay::hash_part;
 
 const INDEX_FILE: &str = "index.html";
+/// Every other file of the page has a hash in its name.
+const UNHASHED_FILES: [&str; 3] = [INDEX_FILE, "icon.svg", "messages.json"];
 /// `tpir web export` replaces this placeholder.
 const CONFIG_PLACEHOLDER: &str = "%CONFIG%";
 /// The content codings with the extensions of their files, the smallest first.
@@ -61,6 +63,11 @@ pub(crate) fn load_page(directory: &Path) -> Result<Router> {
         ensure!(
             name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte)),
             "the file name {name:?} may have only ASCII letters, digits, `-`, `.` and `_`"
+        );
+        // Otherwise a directory that also holds keys would publish them.
+        ensure!(
+            has_hashed_name(&path) || UNHASHED_FILES.contains(&&*name),
+            "{name:?} is not a file of the page, and the directory may hold only the output of `tpir web export`"
         );
         let file = Arc::new(PageFile::load_file(&path).with_context(|| format!("cannot read {name}"))?);
         let route = get(async move |request: Request| file.create_response(request.headers()));
@@ -151,6 +158,9 @@ mod tests {
         fs::write(directory.path().join(INDEX_FILE), "<body data-config=\"%CONFIG%\">").unwrap();
         assert!(load_error().contains("is a template"));
         fs::write(directory.path().join(INDEX_FILE), "<body>").unwrap();
+        fs::write(directory.path().join("node.key"), "").unwrap();
+        assert!(load_error().starts_with("\"node.key\" is not a file of the page"));
+        fs::remove_file(directory.path().join("node.key")).unwrap();
         fs::write(directory.path().join("{name}"), "").unwrap();
         assert!(load_error().contains("may have only"));
     }

@@ -73,7 +73,8 @@ impl Member {
         let stored_count = log.get_header().replica_count.unwrap_or(replica_count);
         ensure!(
             stored_count == replica_count,
-            "the deployment has {replica_count} publishers, but the Raft log belongs to a group of {stored_count}"
+            "the deployment has {replica_count} publishers, but the Raft log belongs to a group of {stored_count}; \
+             see \"Change the publisher group\" in the runbook"
         );
         let timeline = Timeline::new(log.clone());
         Ok(Self {
