@@ -198,7 +198,17 @@ fn a_relay_serves_an_exported_page() {
     ] {
         fixture.write_file(&format!("assets/{name}"), content);
     }
-    fixture.run_command("web export --config client.toml --assets assets --output site");
+    let command = "web export --config client.toml --assets assets --output site";
+    fixture.run_command(command);
+    fixture.write_file("site/node.key", "");
+    fixture.assert_usage_error(command, "is not an earlier export");
+    fs::remove_file(fixture.get_path("site/node.key")).unwrap();
+    // The next export keeps the module that open pages still request.
+    let [old_module, new_module] =
+        ["0123456789abcdef", "fedcba9876543210"].map(|hash| fixture.get_path(&format!("assets/lookup.{hash}.wasm")));
+    fs::rename(old_module, new_module).unwrap();
+    fixture.run_command(&format!("{command} --title Second"));
+    assert!(fixture.read_file("site/index.html").contains("Second"));
     restart_relay(&fixture, |config| config.relay.page_directory = Some("../site".into()));
     fixture.write_relayed_config();
     fixture.assert_exit_code("get absent --config relayed.toml", 1);

@@ -45,6 +45,11 @@ struct Representation {
     content: Bytes,
 }
 
+/// Fails unless `directory` holds the output of `tpir web export` and nothing else.
+pub fn check_page_directory(directory: &Path) -> Result<()> {
+    load_page(directory).map(drop)
+}
+
 /// Returns a route for each file in `directory`, which `tpir web export` has written.
 pub(crate) fn load_page(directory: &Path) -> Result<Router> {
     let index_html =

@@ -33,7 +33,7 @@ enum Action {
     Export {
         #[command(flatten)]
         site: SiteArguments,
-        /// A directory that is empty or does not exist.
+        /// A directory that is empty, does not exist, or holds an earlier export, whose hashed files are kept.
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },

@@ -109,9 +109,14 @@ impl Site {
         Ok(html.replacen(&main_script, &preview_script, 1))
     }
 
+    /// The hashed files of an earlier export stay, since open pages may still request them.
     pub fn export_files(&self, output_directory: &Path) -> Result<()> {
         let has_entries = fs::read_dir(output_directory).is_ok_and(|mut entries| entries.next().is_some());
-        ensure!(!has_entries, "--output {} is not empty", output_directory.display());
+        if has_entries {
+            tpir_relay::check_page_directory(output_directory).with_context(|| {
+                format!("--output {} is not empty, and is not an earlier export", output_directory.display())
+            })?;
+        }
         self.copy_files(output_directory).with_context(|| format!("cannot export to {}", output_directory.display()))
     }
 
@@ -119,7 +124,9 @@ impl Site {
         fs::create_dir_all(output_directory)?;
         for entry in fs::read_dir(&self.asset_directory)? {
             let entry = entry?;
-            fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
+            if entry.file_name() != INDEX_FILE {
+                fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
+            }
         }
         let index_path = output_directory.join(INDEX_FILE);
         // Compressed, the page fits in a new connection's first congestion window.
