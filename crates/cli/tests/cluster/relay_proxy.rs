@@ -233,6 +233,9 @@ fn a_relay_serves_an_exported_page() {
         let date = httpdate::parse_http_date(reply.headers()["date"].to_str().unwrap()).unwrap();
         assert!(reply.status() == expected_status && reply.body().is_empty(), "{reply:?}");
         assert!((earliest..=SystemTime::now()).contains(&date));
+        let timing = reply.headers()["server-timing"].to_str().unwrap();
+        let keys_hash = &timing.strip_prefix("tpir-parts;desc=\"").unwrap()[..64];
+        assert_eq!(client.send_request("GET", &format!("/v1/relay/parts/{keys_hash}"), &[]).status(), 200);
     }
     for (accept_encoding, coding) in
         [("gzip, br", Some("br")), ("br;q=0, gzip;q=0.5", Some("gzip")), ("gzip;q=0", None), ("identity", None)]

@@ -30,8 +30,8 @@ use crate::admission::Admission;
 pub use crate::config::{Config, RelaySettings};
 use crate::metrics::Metrics;
 use crate::operators::Operators;
-use crate::page::load_page;
 pub use crate::page::{PAGE_HEADERS, check_page_directory};
+use crate::page::{add_parts_header, load_page};
 use crate::query_limits::QueryMemory;
 use crate::routes::create_router;
 use crate::sampler::Sampler;
@@ -80,6 +80,7 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
         query_memory: QueryMemory::new(settings.max_query_memory_mib),
         accepts_injected_faults: settings.accepts_injected_faults,
     };
+    let page = add_parts_header(page, views.clone());
     node.set_readiness_check(move || views.get_current().is_usable());
     let router = create_router(Arc::new(relay)).merge(page);
     node.serve_with_client_limits(router, &settings.client_limits, settings.proxy.as_ref()).await

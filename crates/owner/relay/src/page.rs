@@ -1,19 +1,24 @@
 //! Serves the readers' page from memory, so that a request costs no file access and no compression.
 
-use std::fs;
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
+use std::{fs, future};
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
+use axum::middleware::map_response;
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
-use tpir_protocol::relay::hash_part;
+use futures::{StreamExt, stream};
+use tpir_protocol::relay::{PARTS_HEADER, hash_part};
+
+use crate::view::Views;
 
 const INDEX_FILE: &str = "index.html";
 /// Every other file of the page has a hash in its name.
@@ -26,6 +31,10 @@ const CODINGS: [(&str, &str); 2] = [("br", "br"), ("gzip", "gz")];
 const NAME_HASH_LENGTH: usize = 16;
 const HASHED_FILE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 
+/// This much of the compressed index names the files that load first. With the headers, it fits in one packet.
+const INDEX_FIRST_CHUNK_BYTES: usize = 900;
+const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
+
 /// The headers of every file of the page. The rest of the policy is in the page's `meta` element, where browsers ignore
 /// `frame-ancestors`.
 pub const PAGE_HEADERS: [(HeaderName, &str); 3] = [
@@ -35,6 +44,7 @@ pub const PAGE_HEADERS: [(HeaderName, &str); 3] = [
 ];
 
 struct PageFile {
+    is_index: bool,
     plain: Representation,
     /// In the order of [`CODINGS`].
     compressed: Vec<(&'static str, Representation)>,
@@ -84,6 +94,27 @@ pub(crate) fn load_page(directory: &Path) -> Result<Router> {
     Ok(router)
 }
 
+/// Names the current parts in each reply for the index. A script can read no other header of its own page.
+pub(crate) fn add_parts_header(page: Router, views: Arc<Views>) -> Router {
+    page.layer(map_response(move |uri: Uri, mut response: Response| {
+        let is_index = ["", INDEX_FILE].contains(&uri.path().trim_start_matches('/'));
+        let parts = is_index.then(|| views.get_current().parts_header.clone()).flatten();
+        let value = parts.and_then(|parts| format!("{PARTS_HEADER};desc=\"{}\"", parts.to_str().ok()?).parse().ok());
+        response.headers_mut().extend(value.map(|value| (SERVER_TIMING, value)));
+        future::ready(response)
+    }))
+}
+
+/// A browser can read no byte of a TLS record until all of it has arrived, and the whole index would be one record.
+fn send_first_chunk_separately(mut content: Bytes) -> Body {
+    let first_chunk = content.split_to(content.len().min(INDEX_FIRST_CHUNK_BYTES));
+    let remainder = async {
+        tokio::task::yield_now().await;
+        content
+    };
+    Body::from_stream(stream::once(future::ready(first_chunk)).chain(stream::once(remainder)).map(Ok::<_, Infallible>))
+}
+
 impl PageFile {
     fn load_file(path: &Path) -> Result<Self> {
         let mut headers =
@@ -101,7 +132,7 @@ impl PageFile {
                 compressed.push((coding, Representation::load_file(&compressed_path, headers.clone())?));
             }
         }
-        Ok(Self { plain, compressed })
+        Ok(Self { is_index: path.ends_with(INDEX_FILE), plain, compressed })
     }
 
     fn create_response(&self, request_headers: &HeaderMap) -> Response {
@@ -109,7 +140,11 @@ impl PageFile {
         let Representation { headers, content } = accepted.map_or(&self.plain, |(_, representation)| representation);
         let is_unchanged = iterate_list_items(request_headers, header::IF_NONE_MATCH)
             .any(|tag| tag.trim_start_matches("W/") == headers[header::ETAG]);
-        let mut response = Response::new(if is_unchanged { Body::empty() } else { content.clone().into() });
+        let mut response = Response::new(match (is_unchanged, self.is_index) {
+            (true, _) => Body::empty(),
+            (false, true) => send_first_chunk_separately(content.clone()),
+            (false, false) => content.clone().into(),
+        });
         *response.status_mut() = if is_unchanged { StatusCode::NOT_MODIFIED } else { StatusCode::OK };
         *response.headers_mut() = headers.clone();
         // The page checks announcements against this time, and the server adds no `Date` over HTTP/2.

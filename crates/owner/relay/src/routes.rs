@@ -1,13 +1,16 @@
 //! HTTP handlers for readers.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use tpir_pir::EARLY_MASK_COUNT;
 use tpir_protocol::encode;
 use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::relay::{
@@ -65,11 +68,29 @@ async fn handle_query(
     Extension(gate_fraction): Extension<GateFraction>,
     Extension(client): Extension<ClientId>,
     request: Request,
-) -> Result<Vec<u8>, Rejection> {
+) -> Result<Body, Rejection> {
     let faults = parse_injected_faults(&relay, request.headers())?;
     let body = read_request(request.into_body(), MAX_RELAYED_QUERY_BYTES).await?;
     let query: RelayedQuery = decode_request(&body)?;
     query.validate().map_err(|reason| (StatusCode::BAD_REQUEST, reason.into()))?;
+    if query.members.len() != EARLY_MASK_COUNT {
+        return Ok(answer_query(&relay, gate_fraction, client, (query, &body), faults).await.into());
+    }
+    // A page delays its ranking until the reply to its early masks starts, so the headers do not wait for the scan.
+    Ok(Body::from_stream(futures::stream::once(async move {
+        let query = tpir_protocol::decode(&body).expect("the same bytes have been decoded above");
+        Ok::<_, Infallible>(answer_query(&relay, gate_fraction, client, (query, &body), faults).await)
+    })))
+}
+
+/// Returns the encoded [`RelayedReply`].
+async fn answer_query(
+    relay: &Arc<Relay>,
+    gate_fraction: GateFraction,
+    client: ClientId,
+    (query, body): (RelayedQuery<'_>, &[u8]),
+    faults: InjectedFaults,
+) -> Vec<u8> {
     let received_at = Instant::now();
     // The sum and its encoding are in memory together.
     let memory_bytes = body.len() + 2 * query.answer_bytes as usize;
@@ -78,16 +99,16 @@ async fn handle_query(
         lone_member.map(|member| relay.query_memory.reserve_for_operator(member, client, memory_bytes));
     let result = if !relay.admission.admit_query(gate_fraction, received_at) {
         None
-    } else if !has_known_geometry(&relay, &query) {
+    } else if !has_known_geometry(relay, &query) {
         // Another relay may have offered the reader a new layout. The reply's view tells it what this one serves.
         Some(Err(ForwardingFailure { is_version_refused: true, ..ForwardingFailure::default() }))
     } else if let Some(None) = operator_permit {
         Some(Err(ForwardingFailure { operators: lone_member.into_iter().collect(), ..ForwardingFailure::default() }))
     } else if let Some(_reservation) = relay.query_memory.reserve_bytes(client, memory_bytes) {
         if query.context.is_full {
-            start_comparison(&relay, query.context, &faults);
+            start_comparison(relay, query.context, &faults);
         }
-        Some(forward_query(&relay, &query, Some(client).filter(|client| client.is_public()), &faults).await)
+        Some(forward_query(relay, &query, Some(client).filter(|client| client.is_public()), &faults).await)
     } else {
         None
     };
@@ -96,12 +117,12 @@ async fn handle_query(
             relay.metrics.count_query("answered");
             relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
             relay.admission.record_answer(Instant::now());
-            sample_query(&relay, &query, &faults, false);
+            sample_query(relay, &query, &faults, false);
             RelayedOutcome::Answer { nonces: nonces.clone(), sum }
         }
         Some(Err(failure)) if !(failure.is_overloaded && relay.admission.lacks_quorum(failure.operators)) => {
             relay.metrics.count_query("failed");
-            sample_query(&relay, &query, &faults, true);
+            sample_query(relay, &query, &faults, true);
             RelayedOutcome::Failed { operators: failure.operators, is_version_refused: failure.is_version_refused }
         }
         Some(Err(_)) | None => {
@@ -111,7 +132,7 @@ async fn handle_query(
     };
     let view = relay.views.get_current();
     let includes_view = query.needs_view || matches!(outcome, RelayedOutcome::Failed { .. });
-    Ok(encode(&RelayedReply { outcome, view: includes_view.then_some(&view.reply) }))
+    encode(&RelayedReply { outcome, view: includes_view.then_some(&view.reply) })
 }
 
 /// The relay reserves memory for the sizes that a query claims and forwards its bytes, so a signed manifest must have them.
