@@ -13,7 +13,7 @@ import { describeResults, showHits } from "./results-view.js";
 import { createSearchFilter } from "./search-filter.js";
 import { settings } from "./settings.js";
 import { takeSharedKey } from "./shared-link.js";
-import { config, pendingClient, pendingRenderer } from "./startup.js";
+import { config, pendingClient, pendingRenderer, runRequest } from "./startup.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
 
 interface Action {
@@ -39,9 +39,11 @@ async function runAction<T>(
   hasStartedAction = true;
   startProgress(action.kind);
   try {
-    const result = await request(await pendingClient, {
-      onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
-    });
+    const result = await runRequest((client) =>
+      request(client, {
+        onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
+      }),
+    );
     if (currentAction === action) showResult(result);
   } catch (error) {
     if (currentAction === action) showMessage("alert", describeError(error));
@@ -193,7 +195,7 @@ Promise.all([pendingPreparation, pendingRenderer]).catch(() => showMessage("aler
 connectHome({
   // A reader who came by a link, or has already started, is not made to share the connection with this lookup.
   pendingStart: pendingPreparation.then(() => !hasStartedAction),
-  fetchRecord: async (key) => (await pendingClient).get(key),
+  fetchRecord: (key) => runRequest((client) => client.get(key)),
   pendingRenderer,
   onKeyLink: followKeyLink,
 });

@@ -6,30 +6,49 @@ const REQUEST_TIMEOUT_MS = 30_000;
 /** The device's clock has been set, or the device has slept, if that clock gains or loses this against the monotonic one. */
 const MAX_CLOCK_STEP_MS = 5000;
 
-/**
- * Starts a measurement, and returns a function that resolves to the origin's time minus the device's. That function measures
- * again after a failure or a step of the device's clock, and until then returns the previous result, or 0.
- */
-export function trackClockOffset(): () => Promise<number> {
-  const readClockOriginMs = (): number => Date.now() - performance.now();
-  let [offsetMs, clockOriginMs, hasFailed] = [0, 0, false];
-  const startMeasurement = (): Promise<unknown> => {
-    const originMs = readClockOriginMs();
-    [clockOriginMs, hasFailed] = [originMs, false];
-    const measurement = measureClockOffsetMs().then(
-      (resultMs) => (offsetMs = originMs === clockOriginMs ? resultMs : offsetMs),
-      () => (hasFailed = true),
-    );
-    return Promise.race([measurement, new Promise((resolve) => setTimeout(resolve, WAIT_TIMEOUT_MS))]);
-  };
-  let pendingMeasurement = startMeasurement();
-  return async () => {
-    if (Math.abs(readClockOriginMs() - clockOriginMs) > MAX_CLOCK_STEP_MS) pendingMeasurement = startMeasurement();
+/** It starts a measurement when it is created. */
+export class OriginClock {
+  #offsetMs = 0;
+  #clockOriginMs = 0;
+  #hasFailed = false;
+  #measurement = this.#startMeasurement();
+  /** Absent until an operation needs the latest measurement. The page's own downloads may delay that. */
+  #limitedWait: Promise<unknown> | undefined;
+
+  /**
+   * Resolves to the origin's time minus the device's. It measures again after a failure or a step of the device's clock,
+   * and until then returns the previous result, or 0.
+   */
+  async getOffsetMs(): Promise<number> {
+    const hasStepped = Math.abs(readClockOriginMs() - this.#clockOriginMs) > MAX_CLOCK_STEP_MS;
+    if (hasStepped || this.#hasFailed) this.#measurement = this.#startMeasurement();
     // An origin that is down must not delay every operation.
-    else if (hasFailed) void startMeasurement();
-    await pendingMeasurement;
-    return offsetMs;
-  };
+    if (hasStepped || !this.#limitedWait) {
+      const timeout = new Promise((resolve) => setTimeout(resolve, WAIT_TIMEOUT_MS));
+      this.#limitedWait = Promise.race([this.#measurement, timeout]);
+    }
+    await this.#limitedWait;
+    return this.#offsetMs;
+  }
+
+  /** Waits for the current measurement, and returns whether `usedOffsetMs` has turned out to be wrong. */
+  async waitForCorrection(usedOffsetMs: number): Promise<boolean> {
+    await this.#measurement;
+    return Math.abs(this.#offsetMs - usedOffsetMs) > MAX_CLOCK_STEP_MS;
+  }
+
+  #startMeasurement(): Promise<unknown> {
+    const originMs = readClockOriginMs();
+    [this.#clockOriginMs, this.#hasFailed] = [originMs, false];
+    return measureClockOffsetMs().then(
+      (resultMs) => (this.#offsetMs = originMs === this.#clockOriginMs ? resultMs : this.#offsetMs),
+      () => (this.#hasFailed = true),
+    );
+  }
+}
+
+function readClockOriginMs(): number {
+  return Date.now() - performance.now();
 }
 
 /**

@@ -88,6 +88,7 @@ for (const [plainName, content] of Object.entries({
   "main.js": await bundleFile("page/main.ts", scriptOptions),
   "preview.js": await bundleFile("page/preview.ts", scriptOptions),
   "lookup.wasm": await readFile("wasm/lookup_module_bg.wasm"),
+  "deferred.wasm": await readFile("wasm/lookup_module_deferred.wasm"),
   "search.wasm": await readFile("wasm/search_module_bg.wasm"),
 })) {
   assetNames.set(plainName, await writeAsset(plainName, content));

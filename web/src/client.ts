@@ -56,7 +56,7 @@ export class Client {
     }
     const state: ClientState = { floorStore, onOutdatedConfig, floor: 0n, rootRecords: [] };
     const floorLocation = floorStore ? "application" : floorStore === null ? "memory" : "platform";
-    const { sendsMasksEarly, hasDeviceAllowance, searchModuleUrl } = options;
+    const { sendsMasksEarly, hasDeviceAllowance, deferredCodeUrl, searchModuleUrl } = options;
     let [config, pendingView] = [configuration, options.prefetchedView];
     const register = async (): Promise<Registration> => {
       const workers = await getWorkers();
@@ -80,6 +80,7 @@ export class Client {
           previousState,
           sendsMasksEarly,
           hasDeviceAllowance,
+          deferredCodeUrl,
           searchModuleUrl,
           prefetchedView,
         } as const;

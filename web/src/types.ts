@@ -74,6 +74,8 @@ export interface ClientOptions {
   hasDeviceAllowance?: boolean;
   /** @internal The code of searches, if the workers' module lacks it. */
   searchModuleUrl?: string;
+  /** @internal The URL of the code that the page's lookup module lacks. */
+  deferredCodeUrl?: string;
   /** @internal */
   prefetchedView?: Promise<PrefetchedView | undefined>;
 }

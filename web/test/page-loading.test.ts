@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { stringify } from "smol-toml";
-import { loadConfig } from "tpir-client/node";
+import { type ClientConfig, loadConfig } from "tpir-client/node";
 import { DecoderService } from "../src/workers/decoder-service.js";
 import { FetchTransport } from "../src/workers/fetch-transport.js";
 import { initSync } from "../wasm/tpir_wasm.js";
@@ -23,6 +23,8 @@ const QUERY_PATH = "/v1/relay/query";
 const PART_PATH_PREFIX = "/v1/relay/parts/";
 const ENCODED_SIGNATURE_BYTES = 65;
 const ANSWER_OUTCOME_INDEX = 0;
+/** An offset inside the sum of a quorum's answers, behind its five nonces. */
+const ANSWER_SUM_OFFSET = 100;
 const MAX_FORWARDING_ATTEMPT_COUNT = 40;
 /** Their common text gives the table a dictionary. */
 const SIMILAR_RECORDS = Array.from({ length: 2000 }, (_, index) => ({
@@ -39,12 +41,16 @@ interface SeenRequest {
 let cluster: TestCluster;
 let origin: TestServer;
 let pageServer: Awaited<ReturnType<typeof servePage>>;
+let pageConfig: ClientConfig;
 let relayUrl: string;
 let requests: SeenRequest[] = [];
 /** The origin awaits it before it forwards a request. If it returns a status, that is the reply. */
 let interceptRequest: (request: SeenRequest) => Promise<number | undefined> | number | undefined;
 
 let acceptsEarlyMasks = true;
+let corruptsQuorumAnswers = false;
+/** The paths of the requests whose headers have arrived. */
+let startedPaths: string[] = [];
 const keysHashes = new Set<string>();
 
 function skipVarint(body: Buffer, offset: number): number {
@@ -113,6 +119,7 @@ describe("the page's loading", () => {
     relayUrl = config.relay_urls?.[0] ?? "";
     origin = await startServer(async (incoming, response) => {
       const { method = "", url: path = "" } = incoming;
+      startedPaths.push(path);
       const request = { method, path, body: Buffer.concat(await incoming.toArray()) };
       requests.push(request);
       const status = await interceptRequest(request);
@@ -123,10 +130,15 @@ describe("the page's loading", () => {
       const keysHash = reply.headers.get("tpir-parts")?.slice(0, 64);
       if (keysHash) keysHashes.add(keysHash);
       if (path === VIEW_PATH || path === QUERY_PATH) replaceAdvice(body);
+      if (corruptsQuorumAnswers && path === QUERY_PATH && describeQuery(request.body) === "records 5") {
+        body.fill(0, ANSWER_SUM_OFFSET, ANSWER_SUM_OFFSET + 32);
+      }
       response.writeHead(reply.status, Object.fromEntries(reply.headers)).end(body);
     });
     const configFile = join(cluster.temporaryDirectory, "page.toml");
-    await writeFile(configFile, stringify({ ...config, relay_urls: [origin.url], direct_fallback: false }));
+    pageConfig = { ...config, relay_urls: [origin.url], direct_fallback: false };
+    await writeFile(configFile, stringify(pageConfig));
+    initSync({ module: await readFile("wasm/tpir_wasm_bg.wasm") });
     pageServer = await servePage(configFile);
     await waitUntil(async () => (await fetchView()).recordsParts.length > 1);
   });
@@ -137,16 +149,15 @@ describe("the page's loading", () => {
   });
 
   const prepare = () => {
-    [interceptRequest, acceptsEarlyMasks] = [() => undefined, true];
+    [interceptRequest, acceptsEarlyMasks, corruptsQuorumAnswers] = [() => undefined, true, false];
     return "about:blank";
   };
 
   for (const isStalled of [false, true]) {
     test(`ranks only after the masks of the next lookup have ${isStalled ? "been cancelled" : "a reply"}`, async (context) => {
       prepare();
-      initSync({ module: await readFile("wasm/tpir_wasm_bg.wasm") });
       const [transport, decoder, events] = [new FetchTransport(), new DecoderService(), [] as string[]];
-      const { fetchFromRelay } = transport;
+      const fetchFromRelay = transport.fetchFromRelay.bind(transport);
       transport.fetchFromRelay = async (request, signal) => {
         if (!request.body || describeQuery(Buffer.from(request.body)) !== "records 3") {
           return fetchFromRelay(request, signal);
@@ -160,13 +171,40 @@ describe("the page's loading", () => {
         events.push("ranking");
         return rankTitles(...parameters);
       };
-      const config = { ...(await loadConfig(cluster.configFile)), relay_urls: [origin.url], direct_fallback: false };
-      const { network } = startWorkerServices(context, { config, sendsMasksEarly: true }, transport, decoder);
+      const { network } = startWorkerServices(
+        context,
+        { config: pageConfig, sendsMasksEarly: true },
+        transport,
+        decoder,
+      );
       // This loads the records' metadata, as the page does when it starts.
       await network.getRecord(1, "absent", 0n, { acceptsLateResult: true });
       const options = { preparesGet: true, acceptsLateResult: true, decodingAllowanceMs: 1000 };
       assert.equal((await network.searchTitles(1, "kidney", options)).hits[0]?.key, KIDNEY_GUIDE.key);
       assert.deepEqual(events, ["masks start", "masks end", "ranking"]);
+    });
+  }
+
+  for (const isStreamBroken of [false, true]) {
+    test(`starts a query before the directory has arrived${isStreamBroken ? ", and resends it whole if that fails" : ""}`, async (context) => {
+      prepare();
+      [requests, startedPaths] = [[], []];
+      const streamedBodies: unknown[] = [];
+      const originalFetch = fetch;
+      context.mock.method(globalThis, "fetch", (url: string, options?: RequestInit) => {
+        if (!(options?.body instanceof ReadableStream)) return originalFetch(url, options);
+        streamedBodies.push(options.body);
+        return isStreamBroken ? Promise.reject(new TypeError("HTTP/2 is required")) : originalFetch(url, options);
+      });
+      const directoryPath = (await fetchView()).recordsParts[1];
+      const [transport, hasStarted] = [new FetchTransport(origin.url), () => startedPaths.includes(QUERY_PATH)];
+      interceptRequest = async ({ path }) => {
+        if (path === directoryPath) await waitUntil(() => (isStreamBroken ? streamedBodies.length > 0 : hasStarted()));
+        return undefined;
+      };
+      const { network } = startWorkerServices(context, { config: pageConfig }, transport, new DecoderService());
+      assert.equal((await network.getRecord(1, KIDNEY_GUIDE.key, 0n, { acceptsLateResult: true })).status, "found");
+      assert.deepEqual([streamedBodies.length, listQueries()], [1, ["records 5"]]);
     });
   }
 
@@ -183,7 +221,7 @@ describe("the page's loading", () => {
       return reader;
     };
 
-    test("makes the same requests for a link to any key, and loads the search code only after its query", async (context) => {
+    test("makes the same requests for a link to any key, and loads its other code only after its query", async (context) => {
       const traces: string[][] = [];
       for (const key of [KIDNEY_GUIDE.key, "guide/paracetamol", "binary", "absent"]) {
         const reader = await startVisit(context, `#key=${key}`);
@@ -191,7 +229,9 @@ describe("the page's loading", () => {
         assert.equal(await reader.isVisible("#guide-text"), key !== "absent");
         await waitUntil(() => countRequests("/search.") > 0 && countRequests("/renderer.") > 0);
         const findIndex = (prefix: string): number => requests.findIndex(({ path }) => path.startsWith(prefix));
-        assert.ok(findIndex(QUERY_PATH) < findIndex("/search."));
+        await waitUntil(() => countRequests("/deferred.") > 0);
+        assert.ok(findIndex(QUERY_PATH) < Math.min(findIndex("/search."), findIndex("/deferred.")));
+        assert.equal(countRequests("/lookup."), 1);
         assert.deepEqual(listQueries(), ["records 5"]);
         assert.ok(requests.every(({ path, body }) => !path.includes(key) && !body.includes(key)));
         traces.push(describeTraffic());
@@ -288,18 +328,55 @@ describe("the page's loading", () => {
       await reader.waitForGuide("guide/paracetamol");
     });
 
-    test("uses the origin's time although its first reply is late or an error", async () => {
-      for (const status of [undefined, 503]) {
-        let releaseReply = (): void => {};
-        const gate = new Promise<void>((resolve) => (releaseReply = resolve));
-        interceptRequest = ({ method }) => (method === "HEAD" ? gate.then(() => status) : undefined);
-        const reader = status ? await getReader().page.reload().then(getReader) : await openWithWrongClock();
-        await reader.openKey(KIDNEY_GUIDE.key);
-        assert.notEqual(await reader.getText("#alert"), "");
-        interceptRequest = () => undefined;
-        releaseReply();
-        await reader.waitForGuide(KIDNEY_GUIDE.key);
+    const waitForLastView = async (): Promise<void> => {
+      await waitUntil(() => countRequests(VIEW_PATH) > 1);
+      for (let count = 0; count < countRequests(VIEW_PATH); await setTimeout(1500)) count = countRequests(VIEW_PATH);
+    };
+
+    test("repeats a first lookup that has started before the origin's time arrived", async () => {
+      // The views look expired, so the lookup asks for further ones until it is refused.
+      interceptRequest = async ({ method }) => {
+        if (method === "HEAD") await waitForLastView();
+        return undefined;
+      };
+      requests = [];
+      const reader = await openWithWrongClock();
+      await reader.openKey(KIDNEY_GUIDE.key);
+      assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+    });
+
+    test("measures the origin's time again after an error", async () => {
+      interceptRequest = ({ method }) => (method === "HEAD" ? 503 : undefined);
+      const reader = await openWithWrongClock();
+      await reader.openKey(KIDNEY_GUIDE.key);
+      assert.notEqual(await reader.getText("#alert"), "");
+      interceptRequest = () => undefined;
+      await reader.waitForGuide(KIDNEY_GUIDE.key);
+    });
+
+    test("loads its deferred code in the middle of a lookup that needs the full query, whatever the key", async (context) => {
+      for (const key of [KIDNEY_GUIDE.key, "absent"]) {
+        corruptsQuorumAnswers = true;
+        const reader = await startVisit(context, `#key=${key}`);
+        await reader.waitForOutcome();
+        assert.equal(await reader.getText("#alert"), "");
+        assert.equal(await reader.isVisible("#guide-text"), key !== "absent");
+        await waitUntil(() => countRequests("/search.") > 0);
+        assert.deepEqual([...new Set(listQueries())], ["records 5", "records 1"]);
+        assert.equal(countRequests("/deferred."), 1);
       }
+    });
+
+    test("replaces its workers if the deferred code fails to load in the middle of a lookup", async (context) => {
+      corruptsQuorumAnswers = true;
+      interceptRequest = ({ path }) => (path.startsWith("/deferred.") ? 503 : undefined);
+      const reader = await startVisit(context, `#key=${KIDNEY_GUIDE.key}`);
+      await reader.waitForOutcome();
+      assert.notEqual(await reader.getText("#alert"), "");
+      interceptRequest = () => undefined;
+      await reader.waitForGuide(KIDNEY_GUIDE.key);
+      // The browser reports the worker's uncaught exception.
+      reader.errors.length = 0;
     });
 
     test("searches after the search code has failed to load", async (context) => {

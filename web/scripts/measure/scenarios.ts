@@ -32,7 +32,12 @@ export const SCENARIOS: ((visit: Visit) => Promise<Sample>)[] = [
       const dictionaryHash = (await fetch("v1/relay/view")).headers.get("tpir-parts").split(",")[0].split(" ")[2];
       const paths = ${JSON.stringify(["./", ...visit.origin.assetNames])};
       if (dictionaryHash) paths.push("v1/relay/parts/" + dictionaryHash);
-      await Promise.all(paths.map(async (path) => (await fetch(path)).blob()));
+      // The cache keeps a script under the headers of an import, which then fails on this document.
+      const loadFile = async (path) => path.endsWith(".js") ? import("./" + path).catch(() => {}) : (await fetch(path)).blob();
+      const href = paths.find((path) => path.startsWith("lookup."));
+      const preload = Object.assign(document.createElement("link"), { rel: "preload", as: "fetch", crossOrigin: "", href });
+      await new Promise((onload) => document.head.append(Object.assign(preload, { onload })));
+      await Promise.all(paths.map(loadFile));
     })()`);
     return openLink(visit, "next_day_link");
   },

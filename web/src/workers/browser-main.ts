@@ -9,7 +9,7 @@ let reservationChannel: ReservationChannel | undefined;
 
 self.onmessage = (event: MessageEvent<WorkerSetup>) =>
   startWorker(event.data, {
-    createTransport: () => new FetchTransport(),
+    createTransport: () => new FetchTransport(self.origin.startsWith("https:") ? self.origin : undefined),
     createFloorStore: (config) => {
       reservationChannel ??= new ReservationChannel();
       return new IndexedDbFloorStore(config.table_id, reservationChannel);

@@ -218,7 +218,9 @@ export class LookupDriver {
               .trackRequest(this.#runExchange(planner.takeExchange(), reportBytes))
               .then(handleEvent, () => {});
             break;
-          case "wait":
+          case "wait": {
+            const prefix = planner.takeQueryPrefix();
+            if (prefix && !this.#isClosed) this.#transport.startUpload?.(prefix);
             await new Promise<void>((resolve) => {
               const timer = setTimeout(resolve, clampTimeout(Math.ceil(step.untilMs - performance.now())));
               notifyReply = () => {
@@ -227,6 +229,7 @@ export class LookupDriver {
               };
             });
             break;
+          }
           case "persistFloor":
             if (!outcome && step.version === 0n) {
               await limitStorageTime(this.#storedState.refreshFloor(), planner.getDeadlineMs());

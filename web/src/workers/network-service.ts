@@ -13,6 +13,7 @@ import type {
 } from "../types.js";
 import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderHandlers } from "./decoder-service.js";
+import { DeferredCodeLoader } from "./deferred-code.js";
 import { measureAllowanceMs } from "./device-allowance.js";
 import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
 import { LookupPreparation } from "./lookup-preparation.js";
@@ -62,6 +63,7 @@ export interface ClientSettings {
   /** These are as in `ClientOptions`. */
   sendsMasksEarly?: boolean | undefined;
   hasDeviceAllowance?: boolean | undefined;
+  deferredCodeUrl?: string | undefined;
   searchModuleUrl?: string | undefined;
   prefetchedView?: PrefetchedView | undefined;
 }
@@ -82,12 +84,15 @@ export class NetworkService {
   readonly #drivers = new Map<number, LookupDriver>();
   readonly #decoderQueue = new DecoderQueue();
   readonly #settings = new WeakMap<LookupDriver, ClientSettings>();
+  readonly #wasmExports: object;
+  #deferredCode: DeferredCodeLoader | undefined;
   #searchModule: SearchModuleLoader | undefined;
   #lastJobId = 0;
   /** The lookups and searches of all clients so far. */
   #startCount = 0;
 
-  constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
+  constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort, wasmExports: object = {}) {
+    this.#wasmExports = wasmExports;
     this.#platform = platform;
     this.#application = new RpcChannel(applicationPort, this);
     this.#decoder = new RpcChannel(decoderPort);
@@ -115,6 +120,8 @@ export class NetworkService {
     const reportState = (addition: SessionState): void => {
       this.#application.callMethod("reportState", clientId, addition).catch(() => {});
     };
+    if (settings.deferredCodeUrl)
+      this.#deferredCode ??= new DeferredCodeLoader(settings.deferredCodeUrl, this.#wasmExports);
     const driver = new LookupDriver(
       config,
       timeoutMs,
@@ -155,8 +162,11 @@ export class NetworkService {
 
   async prepareClient(clientId: number, operation?: Operation): Promise<void> {
     const [driver, startCount] = [this.#getDriver(clientId), this.#startCount];
+    const deferredCode = this.#deferredCode?.loadCode();
     // The workload makes the host compile code that a search would otherwise wait for. The next search reports a failure.
     if (operation !== "get") this.#searchModule?.loadModule().then(measureRoundDelayMs, () => {});
+    // The next operation loads it again, and reports a failure.
+    if (deferredCode && (await deferredCode.catch(() => "failed"))) return;
     await driver.prepare(operation);
     // Another operation may have made the masks needless, and its work on a key could delay them.
     if (!this.#settings.get(driver)?.sendsMasksEarly || startCount !== this.#startCount) return;
@@ -166,7 +176,11 @@ export class NetworkService {
   }
 
   /** Returns the id of the job whose result the application may see. */
-  getRecord(clientId: number, key: string, minVersion: bigint, settings: OperationSettings): Promise<number> {
+  async getRecord(clientId: number, key: string, minVersion: bigint, settings: OperationSettings): Promise<number> {
+    // The direct path is in the deferred code.
+    if (this.#deferredCode && !this.#settings.get(this.#getDriver(clientId))?.config.relay_urls?.length) {
+      await this.#deferredCode.loadCode();
+    }
     // The encoder would replace a lone surrogate, and so name another record. The empty key is refused as invalid.
     const keyBytes = new TextEncoder().encode(/\p{Surrogate}/u.test(key) ? "" : key);
     return this.#runOperation(clientId, settings, {
@@ -174,6 +188,7 @@ export class NetworkService {
       runDecoderStep: (step) => {
         if (step.kind !== "findRecord") throw new Error(`a lookup has no step ${step.kind}`);
         // The link is free now, and nothing has depended on the key yet.
+        this.#deferredCode?.loadCode().catch(() => {});
         this.#searchModule?.loadModule().catch(() => {});
         const id = { operationId: settings.operationId, jobId: ++this.#lastJobId };
         return this.#runJob(clientId, settings, {
@@ -188,7 +203,7 @@ export class NetworkService {
 
   /** Returns the id of the job whose result the application may see. */
   async searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<number> {
-    if (this.#searchModule) await this.#searchModule.loadModule();
+    if (this.#searchModule) await Promise.all([this.#deferredCode?.loadCode(), this.#searchModule.loadModule()]);
     const driver = this.#getDriver(clientId);
     const { sendsMasksEarly, config } = this.#settings.get(driver) ?? {};
     const sendsMasks = Boolean(sendsMasksEarly && config?.relay_urls?.length);

@@ -1,5 +1,6 @@
 // The page's second module, which a link to a guide need not wait for. In the package, the first one has its code.
 
+import { fetchModule } from "./deferred-code.js";
 import { initSearchModule } from "./search-bindings.js";
 
 export class SearchModuleLoader {
@@ -15,15 +16,15 @@ export class SearchModuleLoader {
 
   /** The page's origin sees the first call, so its time must not depend on a key. */
   loadModule(): Promise<void> {
-    this.#loading ??= this.#fetchModule().catch((cause: unknown) => {
+    this.#loading ??= this.#fetchModule().catch((error: unknown) => {
       this.#loading = undefined;
-      throw new Error(`cannot load ${this.#url}`, { cause });
+      throw error;
     });
     return this.#loading;
   }
 
   async #fetchModule(): Promise<void> {
-    const module = await WebAssembly.compile(await (await fetch(this.#url)).arrayBuffer());
+    const module = await fetchModule(this.#url);
     initSearchModule({ module });
     this.#sendToDecoder(module);
   }

@@ -11,7 +11,7 @@ export type WorkerSetup = { module: WebAssembly.Module } & (
 );
 
 export function startWorker(setup: WorkerSetup, platform: Platform): void {
-  initSync({ module: setup.module });
-  if (setup.role === "network") new NetworkService(platform, setup.applicationPort, setup.decoderPort);
+  const wasmExports = initSync({ module: setup.module });
+  if (setup.role === "network") new NetworkService(platform, setup.applicationPort, setup.decoderPort, wasmExports);
   else new RpcChannel(setup.networkPort, createDecoderHandlers(new DecoderService(), setup.resultPort));
 }

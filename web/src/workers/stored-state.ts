@@ -47,7 +47,7 @@ export class StoredState {
     this.isOnApplicationThread = isOnApplicationThread;
     this.#reportState = reportState;
     session.raiseFloor(previousState?.floor ?? 0n);
-    session.importRootRecords(previousState?.rootRecords ?? []);
+    if (previousState?.rootRecords.length) session.importRootRecords(previousState.rootRecords);
     // Each lookup reports the error.
     this.loadState().catch(() => {});
   }

@@ -70,6 +70,9 @@ export interface Transport {
   /** The same for a relay. */
   fetchFromRelay(request: RelayRequest, signal: AbortSignal, trust: Trust): Promise<Reply>;
 
+  /** May start to upload `request`, whose body will probably start that of the next POST to a relay. */
+  startUpload?(request: RelayRequest): void;
+
   close?(): void;
 }
 

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde_bytes::Bytes;
-use tpir_client::sans_io;
+use tpir_client::sans_io::{self, run_deferred_code};
 use wasm_bindgen::prelude::*;
 
 use crate::conversion::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
@@ -17,7 +17,7 @@ export type OutgoingRequest = { path: string; maxReplyBytes: number } & (
 
 #[derive(Serialize)]
 #[serde(untagged, rename_all_fields = "camelCase")]
-enum OutgoingRequest<'a> {
+pub(crate) enum OutgoingRequest<'a> {
     Operator { operator: u8, endpoint: &'a str, path: &'a str, body: &'a Bytes, max_reply_bytes: u32 },
     Relay { relay_url: &'a str, path: &'a str, body: Option<&'a Bytes>, max_reply_bytes: u32 },
 }
@@ -37,10 +37,21 @@ pub struct ExchangeEvent(pub(crate) sans_io::ExchangeEvent);
 macro_rules! match_exchange {
     ($destination:expr, |$exchange:pat_param| $body:expr) => {
         match $destination {
-            Destination::Operator($exchange) => $body,
+            Destination::Operator($exchange) => run_deferred_code(|| $body),
             Destination::Relay($exchange) => $body,
         }
     };
+}
+
+impl<'a> From<&'a sans_io::RelayRequest> for OutgoingRequest<'a> {
+    fn from(request: &'a sans_io::RelayRequest) -> Self {
+        Self::Relay {
+            relay_url: &request.base_url,
+            path: &request.path,
+            body: request.body.as_deref().map(Bytes::new),
+            max_reply_bytes: request.max_reply_bytes as u32,
+        }
+    }
 }
 
 impl From<sans_io::Exchange> for Exchange {
@@ -70,15 +81,7 @@ impl Exchange {
                     max_reply_bytes: request.max_reply_bytes as u32,
                 }
             }
-            Destination::Relay(exchange) => {
-                let request = exchange.get_request();
-                OutgoingRequest::Relay {
-                    relay_url: &request.base_url,
-                    path: &request.path,
-                    body: request.body.as_deref().map(Bytes::new),
-                    max_reply_bytes: request.max_reply_bytes as u32,
-                }
-            }
+            Destination::Relay(exchange) => exchange.get_request().into(),
         })
     }
 
@@ -93,7 +96,8 @@ impl Exchange {
     #[wasm_bindgen(js_name = recordAdvice)]
     pub fn record_advice(&self, header: &str, now_ms: f64) -> Result<(), JsError> {
         if let Destination::Operator(exchange) = &self.0 {
-            exchange.record_advice(header, parse_milliseconds(now_ms)?);
+            let now = parse_milliseconds(now_ms)?;
+            run_deferred_code(|| exchange.record_advice(header, now));
         }
         Ok(())
     }
@@ -102,7 +106,8 @@ impl Exchange {
     #[wasm_bindgen(js_name = recordRejection)]
     pub fn record_rejection(&self, now_ms: f64) -> Result<(), JsError> {
         if let Destination::Operator(exchange) = &self.0 {
-            exchange.record_rejection(parse_milliseconds(now_ms)?);
+            let now = parse_milliseconds(now_ms)?;
+            run_deferred_code(|| exchange.record_rejection(now));
         }
         Ok(())
     }

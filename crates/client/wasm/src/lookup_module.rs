@@ -2,6 +2,7 @@
 
 mod clock;
 mod conversion;
+mod deferred_code;
 mod exchange;
 mod planner;
 mod preparation;

@@ -3,11 +3,11 @@
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 use tpir_client::FetchedRow;
-use tpir_client::sans_io::{self, SearchKeys};
+use tpir_client::sans_io::{self, SearchKeys, run_deferred_code};
 use wasm_bindgen::prelude::*;
 
 use crate::conversion::{Refusal, convert_to_js, convert_to_milliseconds, parse_milliseconds};
-use crate::exchange::{Exchange, ExchangeEvent};
+use crate::exchange::{Exchange, ExchangeEvent, OutgoingRequest};
 
 #[wasm_bindgen(typescript_custom_section)]
 const PLANNER_STEP_TYPE: &str = r#"
@@ -85,6 +85,16 @@ impl Planner {
         self.unsent_exchange.take().ok_or_else(|| JsError::new("the latest step is not `send`"))
     }
 
+    /// See [`sans_io::Planner::take_query_prefix`].
+    #[wasm_bindgen(
+        js_name = takeQueryPrefix,
+        unchecked_return_type = "Extract<OutgoingRequest, { relayUrl: string }> | undefined"
+    )]
+    pub fn take_query_prefix(&mut self) -> Result<JsValue, JsValue> {
+        let request = self.inner.take_query_prefix();
+        request.map_or(Ok(JsValue::UNDEFINED), |request| convert_to_js(&OutgoingRequest::from(&request)))
+    }
+
     #[wasm_bindgen(js_name = getDeadlineMs)]
     pub fn get_deadline_ms(&self) -> f64 {
         convert_to_milliseconds(self.inner.get_deadline())
@@ -99,7 +109,8 @@ impl Planner {
     /// `keys` is absent if the decoder was late.
     #[wasm_bindgen(js_name = handleKeys)]
     pub fn handle_keys(&mut self, keys: Option<Vec<u8>>, now_ms: f64) -> Result<(), JsError> {
-        self.inner.handle_keys(keys.as_deref().and_then(SearchKeys::from_bytes), parse_milliseconds(now_ms)?);
+        let now = parse_milliseconds(now_ms)?;
+        run_deferred_code(|| self.inner.handle_keys(keys.as_deref().and_then(SearchKeys::from_bytes), now));
         Ok(())
     }
 }

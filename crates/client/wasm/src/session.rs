@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tpir_client::sans_io::{self, Floor, LookupOptions, PreparedQuery, Reader};
+use tpir_client::sans_io::{self, Floor, LookupOptions, PreparedQuery, Reader, run_deferred_code};
 use tpir_client::{ClientConfig, EndpointPolicy, MatrixId, OUTDATED_CONFIG_MESSAGE};
 use wasm_bindgen::prelude::*;
 
@@ -93,8 +93,10 @@ impl Session {
 
     #[wasm_bindgen(js_name = exportRootRecord, unchecked_return_type = "{ name: string; bytes: Uint8Array }")]
     pub fn export_root_record(&self) -> Result<JsValue, JsValue> {
-        let sans_io::RootRecord { name, bytes } = self.reader.session.export_root_record();
-        convert_to_js(&RootRecord { name, bytes: bytes.into() })
+        run_deferred_code(|| {
+            let sans_io::RootRecord { name, bytes } = self.reader.session.export_root_record();
+            convert_to_js(&RootRecord { name, bytes: bytes.into() })
+        })
     }
 
     #[wasm_bindgen(js_name = importRootRecords)]
@@ -102,22 +104,24 @@ impl Session {
         &self,
         #[wasm_bindgen(unchecked_param_type = "{ name: string; bytes: Uint8Array }[]")] records: JsValue,
     ) -> Result<(), JsValue> {
-        let records: Vec<RootRecord> = serde_wasm_bindgen::from_value(records)?;
-        let convert_record = |RootRecord { name, bytes }| sans_io::RootRecord { name, bytes: bytes.into_vec() };
-        let records = Vec::from_iter(records.into_iter().map(convert_record));
-        Ok(self.reader.session.import_root_records(&records).map_err(JsError::from)?)
+        run_deferred_code(|| {
+            let records: Vec<RootRecord> = serde_wasm_bindgen::from_value(records)?;
+            let convert_record = |RootRecord { name, bytes }| sans_io::RootRecord { name, bytes: bytes.into_vec() };
+            let records = Vec::from_iter(records.into_iter().map(convert_record));
+            Ok(self.reader.session.import_root_records(&records).map_err(JsError::from)?)
+        })
     }
 
     /// Returns the CA that now authenticates the operator with id `operator`.
     #[wasm_bindgen(js_name = getCaCertificatePem)]
     pub fn get_ca_certificate_pem(&self, operator: u8) -> Option<String> {
-        let trust = self.reader.session.get_trust();
+        let trust = run_deferred_code(|| self.reader.session.get_trust());
         Some(trust.operators.iter().find(|descriptor| descriptor.id.get() == operator)?.ca_certificate_pem.clone())
     }
 
     #[wasm_bindgen(js_name = isKeyRevoked)]
     pub fn is_key_revoked(&self, public_key: &[u8]) -> bool {
-        self.reader.session.get_trust().is_key_revoked(public_key)
+        run_deferred_code(|| self.reader.session.get_trust().is_key_revoked(public_key))
     }
 
     /// Returns what to tell the user if the operators have changed in a way that this session does not follow.
@@ -142,8 +146,9 @@ impl Session {
     #[wasm_bindgen(js_name = prepareQuery)]
     pub fn prepare_query(&mut self, is_search: bool, now_ms: f64) -> Result<Option<Exchange>, JsError> {
         let matrix = if is_search { MatrixId::Index } else { MatrixId::Records };
+        let now = parse_milliseconds(now_ms)?;
         let (query, exchange) =
-            self.reader.session.prepare_query(matrix, generate_seed(), parse_milliseconds(now_ms)?).unzip();
+            run_deferred_code(|| self.reader.session.prepare_query(matrix, generate_seed(), now)).unzip();
         *if is_search { &mut self.prepared_search } else { &mut self.prepared_lookup } = query;
         Ok(exchange.flatten().map(Exchange::from))
     }
@@ -162,13 +167,14 @@ impl Session {
 
     #[wasm_bindgen(js_name = startLookup)]
     pub fn start_lookup(&mut self, key: &[u8], min_version: u64, now_ms: f64) -> Result<Planner, JsError> {
-        let planner = self.reader.start_lookup(key, min_version, None, parse_milliseconds(now_ms)?);
+        let planner = self.reader.start_lookup(key, min_version, None, parse_milliseconds(now_ms)?).with_query_prefix();
         Ok(self.prepared_lookup.take().into_iter().fold(planner, sans_io::Planner::with_prepared_query).into())
     }
 
     #[wasm_bindgen(js_name = startSearch)]
     pub fn start_search(&mut self, now_ms: f64) -> Result<Planner, JsError> {
-        let planner = self.reader.start_search(parse_milliseconds(now_ms)?);
+        let now = parse_milliseconds(now_ms)?;
+        let planner = run_deferred_code(|| self.reader.start_search(now));
         Ok(self.prepared_search.take().into_iter().fold(planner, sans_io::Planner::with_prepared_query).into())
     }
 }

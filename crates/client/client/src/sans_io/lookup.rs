@@ -19,6 +19,7 @@ use self::holding::Hold;
 pub(super) use self::relayed::RowRequirements;
 use super::attempt::Attempt;
 use super::backlog::BacklogState;
+use super::deferred::run_deferred_code;
 use super::fetched_row::FetchedRow;
 use super::floor::{Floor, QueuedResult, Registration, Reservation};
 use super::request::{Event, Reply, Request};
@@ -271,8 +272,7 @@ impl Lookup {
         loop {
             if let Some(mut request) = self.outbox.pop_front() {
                 if !self.session.is_request_permitted(&request.context) {
-                    let event = self.session.handle_reply(request.context, None, now);
-                    self.handle_event(event);
+                    run_deferred_code(|| self.handle_event(self.session.handle_reply(request.context, None, now)));
                     continue;
                 }
                 request.timeout = request.timeout.max(self.deadline.saturating_sub(now));
@@ -297,30 +297,7 @@ impl Lookup {
             self.check_deadline(now)?;
             return Ok((phase, Some(Step::WaitUntil(self.deadline))));
         }
-        if phase.get_result().is_none() && !matches!(phase, Phase::CollectingEvidence { .. } | Phase::Refused(_)) {
-            if let Some(next_phase) = self.verify_attempts(now)? {
-                return Ok((next_phase, None));
-            }
-            self.check_deadline(now)?;
-            // Queries that are under way may have preceded the operators' limits.
-            if !matches!(phase, Phase::AwaitingAnswers { .. }) && !self.compute_rate_limit_delay(now).is_zero() {
-                return Err(RefusalReason::Overloaded);
-            }
-            self.outbox.extend(self.session.lock().create_root_requests(&mut self.rng, now));
-        }
         Ok(match phase {
-            Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
-            Phase::BackingOff { needs_heads: true, .. } => {
-                self.needs_all_heads = true;
-                (self.start_head_round(now), None)
-            }
-            Phase::ChoosingVersion | Phase::BackingOff { .. } => {
-                (self.choose_version(now)?.unwrap_or_else(|| self.poll_versions(now)), None)
-            }
-            Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
-            Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
-            Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
-            Phase::CollectingEvidence { quorum, until } => self.collect_evidence(quorum, until.min(self.deadline), now),
             Phase::Verified(result) => {
                 // A pinned row is no result until its group's other rows have verified.
                 if self.pin.is_none() {
@@ -354,6 +331,43 @@ impl Lookup {
                 let min_delay = self.compute_rate_limit_delay(now).max(self.relay_retry_delay);
                 let retry_after = is_transient.then(|| min_delay + self.rng.random_range(RETRY_AFTER_RANGE));
                 self.finish(Err(Refusal { reason, attempt_count: self.attempt_count, retry_after }))
+            }
+            phase => run_deferred_code(|| self.advance_direct_phase(phase, now))?,
+        })
+    }
+
+    /// Advances a lookup that is fetching its row from the operators.
+    fn advance_direct_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
+        if !matches!(phase, Phase::CollectingEvidence { .. }) {
+            if let Some(next_phase) = self.verify_attempts(now)? {
+                return Ok((next_phase, None));
+            }
+            self.check_deadline(now)?;
+            // Queries that are under way may have preceded the operators' limits.
+            if !matches!(phase, Phase::AwaitingAnswers { .. }) && !self.compute_rate_limit_delay(now).is_zero() {
+                return Err(RefusalReason::Overloaded);
+            }
+            self.outbox.extend(self.session.lock().create_root_requests(&mut self.rng, now));
+        }
+        Ok(match phase {
+            Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
+            Phase::BackingOff { needs_heads: true, .. } => {
+                self.needs_all_heads = true;
+                (self.start_head_round(now), None)
+            }
+            Phase::ChoosingVersion | Phase::BackingOff { .. } => {
+                (self.choose_version(now)?.unwrap_or_else(|| self.poll_versions(now)), None)
+            }
+            Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
+            Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
+            Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
+            Phase::CollectingEvidence { quorum, until } => self.collect_evidence(quorum, until.min(self.deadline), now),
+            Phase::Verified(_)
+            | Phase::Decoding(_)
+            | Phase::Holding { .. }
+            | Phase::Persisting { .. }
+            | Phase::Refused(_) => {
+                unreachable!("the lookup has its row or is refused")
             }
         })
     }
@@ -402,7 +416,8 @@ impl Lookup {
 
     fn reserve_floor(&mut self, now: Duration) {
         if self.pin.is_none() {
-            self.reservation.get_or_insert_with(|| self.floor.create_reservation(self.started_at, now));
+            self.reservation
+                .get_or_insert_with(|| run_deferred_code(|| self.floor.create_reservation(self.started_at, now)));
         }
     }
 

@@ -10,6 +10,7 @@
 mod attempt;
 mod backlog;
 mod config;
+mod deferred;
 mod endpoints;
 mod evidence;
 mod exchange;
@@ -42,6 +43,7 @@ mod version_choice;
 mod version_pin;
 
 pub use config::InvalidConfig;
+pub use deferred::run_deferred_code;
 pub use endpoints::EndpointPolicy;
 pub use exchange::{Exchange, ExchangeEvent};
 pub use fetched_row::{FetchedRow, PUBLIC_PAGE_KEY};

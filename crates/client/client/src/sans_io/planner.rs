@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use tpir_table::INDEX_KEY_PREFIX;
 
+use super::deferred::run_deferred_code;
 use super::exchange::ExchangeEventKind;
 use super::floor::Reservation;
-use super::relayed::{PreparedQuery, RelayExchange, RelayedFetch, RelayedStep};
+use super::relayed::{PreparedQuery, RelayExchange, RelayRequest, RelayedFetch, RelayedStep};
 use super::title_search::count_lookups;
 use super::{
     Exchange, ExchangeEvent, FetchedRow, Floor, Lookup, LookupOptions, PUBLIC_PAGE_KEY, SearchKeys, Session, Step,
@@ -146,6 +147,18 @@ impl Planner {
         self
     }
 
+    /// Makes a lookup of a record offer the start of its query while it waits for the directory. Call it before the first poll.
+    pub fn with_query_prefix(mut self) -> Self {
+        self.relayed_fetch.iter_mut().for_each(RelayedFetch::enable_query_prefix);
+        self
+    }
+
+    /// Returns a request whose body will probably start that of a later [`PlannerStep::SendToRelay`]. A driver may begin
+    /// to upload it, and continue that upload if the later body matches. Its bytes are independent of the key.
+    pub fn take_query_prefix(&mut self) -> Option<RelayRequest> {
+        self.relayed_fetch.as_mut()?.take_query_prefix()
+    }
+
     /// Advances the operation and returns the driver's next step.
     pub fn poll(&mut self, now: Duration) -> PlannerStep {
         let step = loop {
@@ -164,7 +177,7 @@ impl Planner {
         match (event, &mut self.relayed_fetch) {
             (ExchangeEventKind::Operator { lookup_index, event }, _) => {
                 if let Some((lookup, _)) = self.lookups.get_mut(lookup_index) {
-                    lookup.handle_event(event);
+                    run_deferred_code(|| lookup.handle_event(event));
                 }
             }
             (ExchangeEventKind::Relay(event), Some(fetch)) => fetch.handle_event(event),
@@ -198,7 +211,7 @@ impl Planner {
 
     fn start_round(&mut self, keys: &[impl AsRef<[u8]>], now: Duration) {
         let lookups = keys.iter().map(|key| self.reader.create_lookup(key.as_ref(), 0, now).with_pin(self.pin.clone()));
-        self.set_lookups(lookups.collect());
+        self.set_lookups(run_deferred_code(|| lookups.collect()));
     }
 
     fn set_lookups(&mut self, mut lookups: Vec<Lookup>) {
@@ -296,7 +309,7 @@ impl Planner {
                 self.round_kind = RoundKind::Lists(public_page.clone());
                 let Some((_, keys)) = self.choices.iter().find(|(page, _)| page.has_same_public_page(&public_page))
                 else {
-                    self.lookup_count = count_lookups(public_page.clone());
+                    self.lookup_count = run_deferred_code(|| count_lookups(public_page.clone()));
                     return Some(PlannerStep::ChooseKeys { public_page });
                 };
                 self.start_round(&keys.clone(), now);

@@ -2,8 +2,11 @@
 //!
 //! It compiles faster than the `wasm-bindgen` command, and Cargo.lock keeps it at the version that the module uses.
 
+mod encoding;
 mod panics;
+mod splitting;
 
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -23,8 +26,6 @@ fn generate_bindings(module_path: &Path, output_directory: &Path) -> Result<()> 
         .web(true)?
         .typescript(true)
         .omit_default_module_path(false)
-        .remove_name_section(true)
-        .remove_producers_section(true)
         .generate_output()?;
     // The linker exports Zstandard's substitutes for the C library, and thereby keeps those that nothing calls.
     let module = output.wasm_mut();
@@ -34,5 +35,16 @@ fn generate_bindings(module_path: &Path, output_directory: &Path) -> Result<()> 
     }
     panics::replace_panics_with_traps(module);
     walrus::passes::gc::run(module);
-    output.emit(output_directory)
+    let has_deferred_code = splitting::has_hook(module);
+    output.emit(output_directory)?;
+
+    let stem = module_path.file_stem().unwrap_or_default().display();
+    let path = output_directory.join(format!("{stem}_bg.wasm"));
+    let bytes = fs::read(&path)?;
+    if !has_deferred_code {
+        return Ok(fs::write(path, encoding::parse_module(&bytes)?.emit_wasm())?);
+    }
+    let (first_part, deferred_part) = splitting::split_module(&bytes)?;
+    fs::write(path, first_part)?;
+    Ok(fs::write(output_directory.join(format!("{stem}_deferred.wasm")), deferred_part)?)
 }

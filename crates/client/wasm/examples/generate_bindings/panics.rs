@@ -16,12 +16,18 @@ const PANIC_NAME_PARTS: [&str; 6] = [
     "::slice_error_fail",
 ];
 
+/// With one thread, a contended mutex is a deadlock, for which these functions panic.
+const CONTENTION_NAME_PARTS: [&str; 2] = ["::RawMutex::lock_slow", "::RawMutex::unlock_slow"];
+
 const LOCATION_BYTES: usize = 16;
 
 struct PanicRemover(HashSet<FunctionId>);
 
 pub fn replace_panics_with_traps(module: &mut Module) {
-    let is_panic = |name: &str| name.starts_with("core") && PANIC_NAME_PARTS.iter().any(|part| name.contains(part));
+    let is_panic = |name: &str| {
+        name.starts_with("core") && PANIC_NAME_PARTS.iter().any(|part| name.contains(part))
+            || CONTENTION_NAME_PARTS.iter().any(|part| name.contains(part))
+    };
     let panics = module.funcs.iter().filter(|function| function.name.as_deref().is_some_and(is_panic));
     let mut remover = PanicRemover(panics.map(walrus::Function::id).collect());
     for (_, function) in module.funcs.iter_local_mut() {

@@ -11,6 +11,8 @@ use tpir_sealing::{PadSecret, VerifiedKey};
 
 use super::exchange::{QueryResult, RelayExchange};
 use super::offer::Offer;
+use super::query_prefix::QueryPrefix;
+use crate::sans_io::deferred::run_deferred_code;
 use crate::sans_io::lookup::Lookup;
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::secret_query::Sharing;
@@ -29,6 +31,8 @@ pub(super) struct AttemptPlan {
     pub keys: Vec<(OperatorId, Arc<VerifiedKey>)>,
     pub is_full: bool,
     pub needs_view: bool,
+    /// The attempt takes it when it starts. It has the same keys and version.
+    pub prefix: Option<QueryPrefix>,
 }
 
 pub(super) struct RelayedAttempt {
@@ -59,7 +63,7 @@ impl RelayedAttempt {
     /// its requests.
     pub fn start(
         session: &Session,
-        plan: AttemptPlan,
+        mut plan: AttemptPlan,
         lookups: &mut [&mut Lookup],
         rng: &mut StdRng,
         now: Duration,
@@ -67,8 +71,16 @@ impl RelayedAttempt {
         let (members, Snapshot { manifest, matrix, .. }) =
             (plan.keys.iter().map(|&(id, _)| id).collect(), &plan.snapshot);
         let quorum = if plan.is_full { None } else { Some(Quorum::new(members)?) };
-        let sharings =
-            Vec::from_iter(lookups.iter_mut().map(|lookup| lookup.start_relayed_attempt(&plan.snapshot, quorum)));
+        let (sharings, mut sealed_shares) = match (plan.prefix.take(), &mut *lookups) {
+            (Some(prefix), [lookup]) if !plan.is_full => {
+                let (sharing, sealed_shares) = prefix.complete_sharing(lookup, &plan.snapshot);
+                (vec![sharing], sealed_shares)
+            }
+            _ => {
+                let sharings = lookups.iter_mut().map(|lookup| lookup.start_relayed_attempt(&plan.snapshot, quorum));
+                (sharings.collect(), Vec::new())
+            }
+        };
         let context = QueryContext {
             version: manifest.version,
             manifest_hash: manifest.hash(),
@@ -76,16 +88,13 @@ impl RelayedAttempt {
             is_full: plan.is_full,
             share_count: sharings.len().try_into().ok()?,
         };
-        let (mut ciphertexts, mut pad_secrets) = (Vec::new(), Vec::new());
-        for (operator, key) in &plan.keys {
+        for (operator, key) in &plan.keys[sealed_shares.len()..] {
             let shares = Vec::from_iter(sharings.iter().map(|sharing| sharing.get_share(*operator))).concat();
-            let (ciphertext, pad_secret) = key.seal_shares(&context, &shares, rng).ok()?;
-            ciphertexts.push(ciphertext);
-            pad_secrets.push((*operator, pad_secret));
+            sealed_shares.push(key.seal_shares(&context, &shares, rng).ok()?);
         }
-        let sealed_queries = plan.keys.iter().zip(&ciphertexts);
+        let sealed_queries = plan.keys.iter().zip(&sealed_shares);
         let sealed_queries = Vec::from_iter(
-            sealed_queries.map(|((id, key), ciphertext)| (*id, SealedQuery { key_id: key.get_id(), ciphertext })),
+            sealed_queries.map(|((id, key), (ciphertext, _))| (*id, SealedQuery { key_id: key.get_id(), ciphertext })),
         );
         let answer_bytes = (sharings.len() * plan.get_answer_bytes()).try_into().ok()?;
         let timeout = lookups.first()?.deadline().saturating_sub(now);
@@ -94,6 +103,7 @@ impl RelayedAttempt {
             RelayExchange::for_query(session, plan.relay_index, (plan.id, plan.trust_revision), &query, timeout, now)
         });
         let (exchanges, (failure, answers, rejected_quorums)) = (exchanges.collect(), Default::default());
+        let pad_secrets = plan.keys.iter().zip(sealed_shares).map(|((id, _), (_, secret))| (*id, secret)).collect();
         let attempt =
             Self { plan, started_at: now, failure, sharings, pad_secrets, pending: members, answers, rejected_quorums };
         Some((attempt, exchanges))
@@ -135,18 +145,22 @@ impl RelayedAttempt {
                 !parts.all(|((lookup, sharing), sum)| lookup.get_query().verify_sum(sharing, snapshot, sum.into()));
             return Quorum::new(self.list_members()).filter(|_| !self.failure.has_wrong_answer);
         }
-        Quorum::all().find(|&quorum| {
-            let answers = quorum.members().map(|operator| self.answers[operator.index()].as_deref());
-            if answers.contains(&None) || self.rejected_quorums.contains(&quorum) {
-                return false;
-            }
-            let is_verified = lookups.iter_mut().zip(&self.sharings).enumerate().all(|(index, (lookup, sharing))| {
-                let answers = answers.map(|answer| &answer.unwrap_or_default()[index * answer_bytes..][..answer_bytes]);
-                lookup.get_query().verify_answers(sharing, snapshot, quorum, answers)
-            });
-            self.rejected_quorums.extend((!is_verified).then_some(quorum));
-            self.failure.has_wrong_answer |= !is_verified;
-            is_verified
+        run_deferred_code(|| {
+            Quorum::all().find(|&quorum| {
+                let answers = quorum.members().map(|operator| self.answers[operator.index()].as_deref());
+                if answers.contains(&None) || self.rejected_quorums.contains(&quorum) {
+                    return false;
+                }
+                let is_verified =
+                    lookups.iter_mut().zip(&self.sharings).enumerate().all(|(index, (lookup, sharing))| {
+                        let answers =
+                            answers.map(|answer| &answer.unwrap_or_default()[index * answer_bytes..][..answer_bytes]);
+                        lookup.get_query().verify_answers(sharing, snapshot, quorum, answers)
+                    });
+                self.rejected_quorums.extend((!is_verified).then_some(quorum));
+                self.failure.has_wrong_answer |= !is_verified;
+                is_verified
+            })
         })
     }
 

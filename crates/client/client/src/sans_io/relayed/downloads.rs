@@ -14,6 +14,7 @@ use super::offer::Offer;
 use super::offers::SnapshotError;
 use super::relays::{Download, FailureCause};
 use crate::sans_io::LookupOptions;
+use crate::sans_io::deferred::run_deferred_code;
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::session::{Session, SessionState};
 use crate::sans_io::statuses::{MAX_SEARCH_STATUS_AGE, MAX_STATUS_AGE};
@@ -133,7 +134,7 @@ impl SessionState {
         };
         relays.relays[relay_index].view.iter_mut().for_each(|received| received.is_root_processed = true);
         // If the part is unusable, so are the announcements that name its document.
-        _ = self.process_root_part(view, &root_part, &keys_part);
+        _ = run_deferred_code(|| self.process_root_part(view, &root_part, &keys_part));
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod completion;
 mod dictionary;
+mod prefix;
 mod preparation;
 
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use rand::rngs::StdRng;
 use tpir_protocol::relay::{OperatorLoad, RELAYED_QUERY_TIMEOUT};
 
 use self::completion::EarlyQuery;
+use self::prefix::PrefixState;
 use super::attempt::RelayedAttempt;
 use super::exchange::{RelayEvent, RelayExchange};
 use super::relays::{Download, FailureCause, Relays};
@@ -62,6 +64,7 @@ pub(in crate::sans_io) struct RelayedFetch {
     expiry_count: u32,
     attempt: Option<RelayedAttempt>,
     early_query: Option<EarlyQuery>,
+    prefix: PrefixState,
     /// Whether the driver has prepared the operation, which may then use a view as old as that of a search.
     is_prepared: bool,
     /// The operation's own outstanding downloads, whose events will wake it.
@@ -110,6 +113,7 @@ impl RelayedFetch {
             expiry_count: 0,
             attempt: None,
             early_query: None,
+            prefix: PrefixState::Disabled,
             is_prepared: false,
             download_count: 0,
             restores_relay_at: None,

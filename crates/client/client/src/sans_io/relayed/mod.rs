@@ -12,6 +12,7 @@ mod keys;
 mod offer;
 mod offers;
 mod prefetched_view;
+mod query_prefix;
 mod relays;
 mod retries;
 

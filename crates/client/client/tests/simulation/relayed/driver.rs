@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tpir_client::sans_io::{
     Exchange, ExchangeEvent, Floor, LookupOptions, Planner, PlannerStep, PreparedQuery, Reader, RelayExchange, Session,
@@ -27,6 +28,8 @@ pub struct TestClient<'a> {
     pub reader: Reader,
     pub now: Duration,
     pub relay_requests: Vec<RelayedRequest>,
+    /// Each with the time at which the planner offered it.
+    pub query_prefixes: Vec<(Duration, Bytes)>,
     pub direct_requests: Vec<SentRequest>,
     /// The operators on the direct path.
     pub model: Model,
@@ -77,6 +80,7 @@ impl<'a> TestClient<'a> {
             },
             now: START_TIME,
             relay_requests: Vec::new(),
+            query_prefixes: Vec::new(),
             direct_requests: Vec::new(),
             model: model.clone(),
             respond: Box::new(respond),
@@ -196,7 +200,11 @@ impl<'a> TestClient<'a> {
                     self.schedule_reply(exchange.get_deadline(), AnyExchange::Operator(exchange), response);
                 }
                 PlannerStep::SendToRelay(exchange) => self.send_to_relay(exchange),
-                PlannerStep::WaitUntil(time) => self.deliver_next_reply(planner, time + self.wake_delay),
+                PlannerStep::WaitUntil(time) => {
+                    self.query_prefixes
+                        .extend(planner.take_query_prefix().and_then(|request| Some((self.now, request.body?))));
+                    self.deliver_next_reply(planner, time + self.wake_delay);
+                }
                 PlannerStep::PersistFloor(_) => {}
                 PlannerStep::Refuse(refusal) => return Err(refusal),
                 step => return Ok(step),

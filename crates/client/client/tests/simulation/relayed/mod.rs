@@ -7,4 +7,5 @@ mod early_masks;
 mod faults;
 mod lookups;
 mod overload;
+mod query_prefix;
 mod root;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tpir_pir::OperatorSet;
 
 use super::{Interruption, RelayedFetch};
+use crate::sans_io::deferred::run_deferred_code;
 use crate::sans_io::lookup::{Lookup, RowRequirements};
 use crate::sans_io::relayed::early_masks::{CompletedQuery, EarlyMasks, PreparedQuery, QueryState};
 
@@ -31,7 +32,18 @@ impl RelayedFetch {
         requirements: &RowRequirements,
         now: Duration,
     ) -> Option<Result<(), Interruption>> {
-        let masks = match self.early_query.take()? {
+        let query = self.early_query.take()?;
+        run_deferred_code(|| self.advance_taken_query(query, lookups, requirements, now))
+    }
+
+    fn advance_taken_query(
+        &mut self,
+        query: EarlyQuery,
+        lookups: &mut [&mut Lookup],
+        requirements: &RowRequirements,
+        now: Duration,
+    ) -> Option<Result<(), Interruption>> {
+        let masks = match query {
             EarlyQuery::Completed(query) => return self.await_completed_query(query, lookups, requirements, now),
             EarlyQuery::Prepared(masks) => {
                 Some(masks).filter(|masks| masks.is_usable(&self.session, requirements, now))?

@@ -31,7 +31,7 @@ const MAX_VIEW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const VIEW_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 
 enum Preparation {
-    Attempt(AttemptPlan),
+    Attempt(Box<AttemptPlan>),
     /// The public page of a search, whose later queries show that its version is fresh.
     PublicPage(Snapshot),
 }
@@ -71,7 +71,7 @@ impl RelayedFetch {
                 });
             }
             Preparation::Attempt(plan) => {
-                let started = RelayedAttempt::start(&session, plan, lookups, &mut self.rng, now);
+                let started = RelayedAttempt::start(&session, *plan, lookups, &mut self.rng, now);
                 let (attempt, exchanges) = started.ok_or(Interruption::RelayFailed(FailureCause::Invalid))?;
                 self.attempt = Some(attempt);
                 self.outbox.extend(exchanges);
@@ -96,14 +96,22 @@ impl RelayedFetch {
             Ok((snapshot, keys_part)) => (snapshot, keys_part, None),
             Err(obstacle) => {
                 let loaded = state.load_offer_without_dictionary(relay_index, &view, &offer, matrix, &obstacle);
-                loaded.map(|(snapshot, keys_part)| (snapshot, keys_part, Some(offer.clone()))).ok_or(obstacle)?
+                let Some((snapshot, keys_part)) = loaded else {
+                    self.seal_query_prefix(state, relay_index, &offer);
+                    return Err(obstacle);
+                };
+                (snapshot, keys_part, Some(offer.clone()))
             }
         };
         state.get_relays().remember_offer(&offer);
         if requirements.is_public_page && self.is_search {
             return Ok(Preparation::PublicPage(snapshot));
         }
-        let keys = progress.retries.choose_members(state, (&view, &keys_part), &offer, &mut self.rng);
+        let prefix = self.consume_query_prefix(state, (&view, &keys_part), &offer, matrix);
+        let keys = match &prefix {
+            Some(prefix) => Some(prefix.keys.clone()),
+            None => progress.retries.choose_members(state, (&view, &keys_part), &offer, &mut self.rng),
+        };
         let keys = keys.ok_or(Obstacle::UnusableView(FailureCause::NoQuorum))?;
         // A first lookup of a record is often a reader's only one, whereas a search is followed by a lookup.
         let requested_at = &mut state.get_relays().view_requested_at;
@@ -111,7 +119,7 @@ impl RelayedFetch {
         *requested_at = requested_at.filter(|_| !needs_view).or(Some(now));
         let (id, trust_revision, is_full) =
             (state.allocate_round_id(), state.trust_revision, progress.retries.needs_full_query());
-        Ok(Preparation::Attempt(AttemptPlan {
+        Ok(Preparation::Attempt(Box::new(AttemptPlan {
             id,
             relay_index,
             trust_revision,
@@ -119,8 +127,9 @@ impl RelayedFetch {
             incomplete_offer,
             keys,
             is_full,
-            needs_view,
-        }))
+            needs_view: needs_view && prefix.is_none(),
+            prefix,
+        })))
     }
 
     fn choose_offer(
