@@ -7,7 +7,12 @@ use walrus::ir::{Call, Instr, InstrSeq, Unreachable, Value, VisitorMut, dfs_pre_
 use walrus::{ConstExpr, DataKind, FunctionId, Module};
 
 /// The standard library's functions with these names never return.
-const PANIC_NAME_PARTS: [&str; 6] = [
+const PANIC_NAME_PARTS: [&str; 11] = [
+    "::cell::panic_already",
+    "::len_mismatch_fail",
+    "::raw_vec::capacity_overflow",
+    "::raw_vec::handle_error",
+    "::handle_alloc_error",
     "::panicking::panic",
     "::panicking::assert_failed",
     "::unwrap_failed",
@@ -25,7 +30,8 @@ struct PanicRemover(HashSet<FunctionId>);
 
 pub fn replace_panics_with_traps(module: &mut Module) {
     let is_panic = |name: &str| {
-        name.starts_with("core") && PANIC_NAME_PARTS.iter().any(|part| name.contains(part))
+        (name.starts_with("core") || name.starts_with("alloc"))
+            && PANIC_NAME_PARTS.iter().any(|part| name.contains(part))
             || CONTENTION_NAME_PARTS.iter().any(|part| name.contains(part))
     };
     let panics = module.funcs.iter().filter(|function| function.name.as_deref().is_some_and(is_panic));
