@@ -5,6 +5,7 @@
 
 import type { ClientConfig, PrefetchedView } from "../src/types.js";
 import { getElement, readMetaJson } from "./dom.js";
+import { unpackModule } from "./module-packing.js";
 import { OriginClock } from "./origin-clock.js";
 
 /** `VIEW_PATH`, `PART_PATH_PREFIX` and `PARTS_HEADER` in the `tpir-protocol` crate. */
@@ -56,7 +57,7 @@ export function startPrefetch(): void {
 }
 
 async function compileModule(url: string): Promise<WebAssembly.Module> {
-  return WebAssembly.compile(await (await fetch(url)).arrayBuffer());
+  return WebAssembly.compile(unpackModule(await (await fetch(url)).arrayBuffer()));
 }
 
 /** The client repeats the request if this fails. */

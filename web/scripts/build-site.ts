@@ -6,6 +6,7 @@ import { resolve } from "node:path";
 import { brotliCompressSync, gzipSync } from "node:zlib";
 import { type BuildOptions, build, type Plugin } from "esbuild";
 import messages from "../page/messages.json" with { type: "json" };
+import { packModule } from "../page/module-packing.js";
 import rendererMessages from "../src/renderer/messages.json" with { type: "json" };
 import { BROWSER_TARGETS } from "./browser-targets.js";
 import { bundleWorker } from "./bundle-worker.js";
@@ -87,7 +88,7 @@ const assetNames = new Map<string, string>();
 for (const [plainName, content] of Object.entries({
   "main.js": await bundleFile("page/main.ts", scriptOptions),
   "preview.js": await bundleFile("page/preview.ts", scriptOptions),
-  "lookup.wasm": await readFile("wasm/lookup_module_bg.wasm"),
+  "lookup.wasm": packModule(await readFile("wasm/lookup_module_bg.wasm")),
   "deferred.wasm": await readFile("wasm/lookup_module_deferred.wasm"),
   "search.wasm": await readFile("wasm/search_module_bg.wasm"),
 })) {
