@@ -28,10 +28,27 @@ function createWorkerUrl(): string {
   return trustedTypes.createPolicy("tpir-worker", { createScriptURL: () => url }).createScriptURL("");
 }
 
-const getWorkerPair = createWorkerPairCache((handleFailure) => {
+function spawnWorker(): Worker {
   workerUrl ??= createWorkerUrl();
-  return Object.assign(new Worker(workerUrl), { onerror: handleFailure });
+  return new Worker(workerUrl);
+}
+
+/** These have started while the module was loading. */
+const spareWorkers = new Set<Worker>();
+
+const getWorkerPair = createWorkerPairCache((handleFailure) => {
+  const [worker = spawnWorker()] = spareWorkers;
+  spareWorkers.delete(worker);
+  return Object.assign(worker, { onerror: handleFailure });
 });
+
+/** A spare worker that fails is dropped, and its replacement reports the same failure. */
+function spawnSpareWorkers(): void {
+  while (spareWorkers.size < 2) {
+    const worker = spawnWorker();
+    spareWorkers.add(Object.assign(worker, { onerror: () => spareWorkers.delete(worker) }));
+  }
+}
 
 async function compileModule(wasmUrl: string | URL | undefined): Promise<WebAssembly.Module> {
   try {
@@ -44,5 +61,6 @@ async function compileModule(wasmUrl: string | URL | undefined): Promise<WebAsse
 
 /** Creates a client that contacts each operator's `browser_urls` and keeps its floor in IndexedDB. */
 export async function createClient(config: ClientConfig, options: BrowserClientOptions = {}): Promise<Client> {
+  if (options.module) spawnSpareWorkers();
   return Client.open(() => getWorkerPair(() => options.module ?? compileModule(options.wasmUrl)), config, options);
 }
