@@ -65,4 +65,7 @@ A second independent test (by a model) used files in the style of Word, LibreOff
 | An icon's empty element vanished | A notice, with the declared label | |
 | Markdown dropped `<a year and weight >`, the asterisks of `5 mg*3 … 10 mg*2`, and `[Adults]: 500mg` | They are text | A warning to the editor, which leaves existing records wrong |
 
+A retest found three wrong guesses of mine. One `⇥` for a run of no-break spaces hid an empty column, so a run now has one for every eight. Splitting a row with an empty
+line drew a pairing that nobody had declared. And `aria-hidden` does not declare a decoration, because icon libraries add it to every icon.
+
 The differential test gives its reference another symbol in place of such an asterisk, and its documents now always use their footnote.

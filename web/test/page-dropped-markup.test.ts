@@ -30,7 +30,7 @@ const UNKNOWN_STYLES = [
   ['<span class="old">500</span> 250 mg', "500\ufffd 250 mg"],
   ['<span class="box">1</span><span class="box">5</span> ml', "1\ufffd5 ml"],
   ['<span style="display:block">1</span><span style="display:block">5</span> ml', "1\ufffd5 ml"],
-  ['1<i class="icon" aria-hidden="true"></i>5 ml', "1\ufffd5 ml"],
+  ['<style>[class]{}</style>1<i class="icon"></i>5 ml', "1\ufffd5 ml"],
   ['1<svg aria-hidden="true"></svg>5 ml', "1\ufffd5 ml"],
   ["<ruby>1<rt>5</rt></ruby> ml", "1\ufffd5 ml"],
   ['<span style="color:red">2</span><b><span style="color:red">50</span></b> mg', "250 mg"],
@@ -39,7 +39,8 @@ const UNKNOWN_STYLES = [
 ];
 const DROPPED_ELEMENTS = [
   ['1<i class="icon"></i>5 ml', `1${NOTICE}5 ml`],
-  ['<p><i class="fa fa-times"></i> Give aspirin', `${NOTICE} Give aspirin`],
+  ['<p><i class="fa fa-times" aria-hidden="true"></i> Give aspirin', `${NOTICE} Give aspirin`],
+  ['<style>[class]{}</style><table><tr><td><i class="fa"></i><td><svg aria-hidden="true"></svg>', NOTICE + NOTICE],
   ['<span role="img" aria-label="Do not"></span> crush', "[Content not shown: Do not] crush"],
   ['<style>[class]{}</style><table><tr><td><span class="tick" title="Yes"></span>', "[Content not shown: Yes]"],
   ["<svg><title>Do not</title></svg> crush", "[Content not shown: Do not] crush"],
@@ -62,7 +63,7 @@ const ABSENT_STYLES: [string, ...string[]][] = [
   ['<style>.dose{color:red}</style><p><b class="dose old">500 mg</b> <b class="dose">250 mg</b></p>', "500 mg"],
   ['<link rel="stylesheet" href="site.css"><p id="old">500 mg</p>', "500 mg"],
   ['<style>@import "site.css";</style><p>500 mg</p>', "500 mg"],
-  ['<style>.card{}</style><p class="card">500 mg<i class="icon" aria-hidden="true"></i></p>'],
+  ['<style>.card{}</style><p class="card">500 mg</p>'],
   ['<style>[class]{}</style><link rel="stylesheet" href="site.css"><p class="card">500 mg</p>'],
   ['<html><body><p class="card">500 mg</p></body></html><style>[class]{}</style>'],
   ['<p class="old" hidden>500 mg</p><p>250 mg</p>'],

@@ -113,6 +113,7 @@ const SPACED_COLUMNS: [string, string, number][] = [
     2,
   ]),
   ["<div>Drug\tChild\tAdult<br>Aspirin\t\t300 mg</div>", "Drug\n⇥ Child\n⇥ Adult\nAspirin\n⇥⇥ 300 mg", 1],
+  [`<div>Drug\tChild\tAdult<br>Aspirin${"&nbsp;".repeat(16)}1 g</div>`, "Drug\n⇥ Child\n⇥ Adult\nAspirin\n⇥⇥ 1 g", 1],
   ["<div>Tablets: 2\t500 mg</div>", "Tablets: 2\u2003500 mg", 0],
   ["<div>a)\tChild:\t5 mg</div><div>b)\tAdult:\t10 mg</div>", "a) Child: 5 mg\nb) Adult: 10 mg", 0],
   ["<div>Take 2\n\t500 mg</div><div>or\n\tless</div>", "Take 2 500 mg\nor less", 0],

@@ -121,8 +121,9 @@ describe("a table that is wider than the screen", () => {
         (lines) => lines.map((line) => `<p><span>${line}</span></p>`).join("\n"),
         (lines) => `<ol>${lines.map((line) => `<li>${line}`).join("")}</ol>`,
       ];
-      for (const join of joinLines) {
-        const cells = columns.map((lines) => `<td>${join(lines)}`).join("");
+      for (const [index, join] of joinLines.entries()) {
+        // In the first table, the doses span two rows.
+        const cells = columns.map((lines, column) => `<td rowspan=${index ? 1 : 1 + column}>${join(lines)}`).join("");
         const value = `<table><tr><td rowspan=2>Day<td>X<td>Y<td>Z<tr>${cells}<td>Oral<tr><td>Night<td>Codeine<td>30</table>`;
         const glyphs = await getTab().drawGlyphs({ value, format: "html" });
         const findGlyph = (text: string): Glyph => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text);
@@ -141,7 +142,7 @@ describe("a table that is wider than the screen", () => {
       // The empty line may stand beside a name that wrapped on the author's screen.
       const value = "<table><tr><td><p>Paracetamol<p>Morphine<td><p>500<p>&nbsp;<p>7</table>";
       await getTab().drawRecord({ value, format: "html" });
-      assert.equal((await getTab().reader.listTexts(".style-notice")).length, 1);
+      assert.equal((await getTab().reader.listTexts("tr:only-child > [data-unstyled]")).length, 2);
     });
 
     test("blurs the word at which a cell that is wider than the screen is cut", async () => {

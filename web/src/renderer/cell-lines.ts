@@ -6,26 +6,41 @@ import { INLINE_SELECTOR } from "./inline-text.js";
 /** These are one line, whatever they contain. */
 const WHOLE_SELECTOR = "img, hr, table, details, .omitted, .tpir-text, .columns, .footnote-ref";
 
+interface CellLines {
+  cell: HTMLTableCellElement;
+  /** The outermost first node of each line but the first. */
+  starts: Node[];
+  /** Whether an empty line precedes one with text. */
+  hasEmptyLine: boolean;
+}
+
 /** Splits each row in which several cells have several lines into one row for each line. */
 export function alignCellLines(table: HTMLTableElement): void {
   let spanningCells: { cell: HTMLTableCellElement; rowCount: number }[] = [];
   for (const row of [...table.rows].filter((row) => !row.hidden)) {
     if (!row.previousElementSibling) spanningCells = [];
     const cells = [...row.cells].filter((cell) => !cell.hidden);
-    const ownCells = cells.filter((cell) => cell.rowSpan === 1);
-    spanningCells.push(...cells.filter((cell) => cell.rowSpan > 1).map((cell) => ({ cell, rowCount: cell.rowSpan })));
-    const lineStarts = ownCells.map(listLineStarts);
-    if (lineStarts.filter((starts) => starts.length > 0).length > 1) {
-      const addedRowCount = splitRow(row, ownCells, lineStarts);
+    const cellLines = cells.map(listLines);
+    const severalLines = cellLines.filter(({ starts }) => starts.length > 0);
+    const rowCounts = cells.map((cell) => cell.rowSpan);
+    let lastCells = cells;
+    // An empty line may have made up for one that wrapped on the author's screen, and then no pairing is known.
+    const hasEqualCounts = severalLines.every(({ starts }) => starts.length === severalLines[0]?.starts.length);
+    if (!hasEqualCounts && severalLines.some(({ hasEmptyLine }) => hasEmptyLine)) {
+      for (const { cell } of severalLines) cell.dataset.unstyled ??= "empty lines in a cell";
+    } else if (severalLines.length > 1) {
+      const addedRowCount = severalLines.reduce((count, { starts }) => Math.max(count, starts.length), 0);
+      lastCells = splitRow(row, cellLines, addedRowCount);
       for (const { cell } of spanningCells) cell.rowSpan += addedRowCount;
     }
+    for (const [index, cell] of lastCells.entries()) spanningCells.push({ cell, rowCount: rowCounts[index] ?? 1 });
     spanningCells = spanningCells.filter((spanningCell) => --spanningCell.rowCount > 0);
   }
 }
 
-/** Returns the outermost first node of each line of `cell` but the first. */
-function listLineStarts(cell: Element): Node[] {
+function listLines(cell: HTMLTableCellElement): CellLines {
   const starts: Node[] = [];
+  const filledLines = new Set<number>();
   let state: "empty" | "inLine" | "ended" = "empty";
   /** The outermost element that has been entered since the last content. */
   let firstElement: Element | undefined;
@@ -41,39 +56,35 @@ function listLineStarts(cell: Element): Node[] {
         if (firstElement === element) firstElement = undefined;
       } else {
         if (state === "ended") starts.push(firstElement ?? node);
+        if (element ? !element.matches("br") : node.textContent?.trim()) filledLines.add(starts.length);
         [state, firstElement] = [element?.matches("br") ? "ended" : "inLine", undefined];
       }
       if (isBlock && state === "inLine") state = "ended";
     }
   };
   visitChildren(cell);
-  return starts;
+  return { cell, starts, hasEmptyLine: [...filledLines].some((lineIndex, index) => lineIndex !== index) };
 }
 
-/** Returns the number of rows that it adds after `row`. */
-function splitRow(row: HTMLTableRowElement, cells: HTMLTableCellElement[], lineStarts: Node[][]): number {
-  const addedRowCount = lineStarts.reduce((count, starts) => Math.max(count, starts.length), 0);
+/** Returns the cell that has the last line of each of `cellLines`. */
+function splitRow(row: HTMLTableRowElement, cellLines: CellLines[], addedRowCount: number): HTMLTableCellElement[] {
   const addedRows = Array.from({ length: addedRowCount }, () => cloneElement(row));
-  const columns = cells.map((cell, index) => {
+  const lastCells = cellLines.map(({ cell, starts }) => {
     for (const list of cell.querySelectorAll("ol")) numberItems(list);
-    const starts = [...(lineStarts[index] ?? [])].reverse();
-    const addedCells = starts.map((start) => extractLine(cell, start)).reverse();
-    for (const [lineIndex, addedCell] of addedCells.entries()) addedRows[lineIndex]?.append(addedCell);
-    if (starts.length < addedRowCount) (addedCells.at(-1) ?? cell).rowSpan = 1 + addedRowCount - starts.length;
-    return [cell, ...addedCells];
+    const { rowSpan } = cell;
+    cell.removeAttribute("rowspan");
+    const addedCells = [...starts].reverse().map((start) => extractLine(cell, start));
+    for (const [lineIndex, addedCell] of addedCells.reverse().entries()) addedRows[lineIndex]?.append(addedCell);
+    // A span of 0 reaches to the last row.
+    const [lastCell, lastSpan] = [addedCells.at(-1) ?? cell, rowSpan && rowSpan + addedRowCount - starts.length];
+    if (lastSpan !== 1) lastCell.rowSpan = lastSpan;
+    return lastCell;
   });
-  // Empty lines may have made up for a line that wrapped on the author's screen.
-  const splitColumns = columns.filter((column) => column.length > 1);
-  const isEmpty = (cell: Element): boolean => !cell.textContent?.trim() && !cell.querySelector("img");
-  const hasPadding = (column: Element[]): boolean => column.some((cell, index) => isEmpty(cell) && column[index + 1]);
-  if (splitColumns.some((column) => column.length <= addedRowCount) && splitColumns.some(hasPadding)) {
-    for (const cell of splitColumns.flat()) cell.dataset.unstyled ??= "empty lines in a cell";
-  }
   for (const addedRow of addedRows.reverse()) {
     addedRow.className = "continued";
     row.after(addedRow);
   }
-  return addedRowCount;
+  return lastCells;
 }
 
 /** Moves `start` and all that follows it in `cell` to a new cell. */

@@ -109,13 +109,18 @@ function prepareElement(element: Element, tagName: string): void {
   // Word saves tabs as spaces, and states their number.
   const tabCount = /mso-tab-count:\s*(\d{1,2})/.exec(element.getAttribute("style") ?? "")?.[1];
   if (tabCount && !element.textContent?.trim()) element.textContent = "\t".repeat(Number(tabCount));
-  const [label, isDecoration] = [readLabel(element), element.getAttribute("aria-hidden") === "true"];
-  const isIcon =
-    !element.firstElementChild && !element.textContent?.trim() && !element.matches("br, hr, img, .omitted");
-  if (label && isIcon && !OMITTED_TAGS.includes(tagName)) element.append(createNotice(ownerDocument, label));
+  const [label, isOmitted] = [readLabel(element), OMITTED_TAGS.includes(tagName)];
+  const isEmpty = !element.firstElementChild && !element.textContent?.trim();
+  // Icon libraries add `aria-hidden` to every icon, but one that is all that a cell has is no decoration.
+  const fillsCell = (): boolean => element.parentElement?.closest("td, th")?.textContent?.trim() === "";
+  const isDecoration = element.getAttribute("aria-hidden") === "true" && !fillsCell();
+  const isIcon = isEmpty && !isOmitted && !element.matches("br, hr, img, .omitted");
+  if (isIcon && (label || (element.matches("[aria-hidden], i[class]") && fillsCell()))) {
+    element.append(createNotice(ownerDocument, label));
+  }
   if (label && tagName === "img") element.setAttribute("title", label);
   let replacement = element;
-  if (OMITTED_TAGS.includes(tagName)) {
+  if (isOmitted) {
     // A decoration needs no notice, but still separates the digits on both sides of it.
     replacement = isDecoration ? ownerDocument.createElement("span") : createNotice(ownerDocument, label);
     element.before(replacement);
@@ -129,7 +134,6 @@ function prepareElement(element: Element, tagName: string): void {
     replacement.append(...element.childNodes);
     element.after(replacement);
   }
-  const isEmptyDecoration = isDecoration && !replacement.textContent?.trim();
-  if (tagName !== "html" && !isEmptyDecoration && lacksStyle(element)) unstyledElements.add(replacement);
+  if (tagName !== "html" && !(isOmitted && isDecoration) && lacksStyle(element)) unstyledElements.add(replacement);
   if (style && !droppedStyles.has(replacement)) droppedStyles.set(replacement, style);
 }

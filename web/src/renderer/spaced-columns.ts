@@ -7,6 +7,8 @@ import { applyEdits, INLINE_SELECTOR, type InlineText, readInlineText, type Text
 /** A bullet or the number of a list's item. The gap after it starts no column. */
 const LIST_MARKER_PATTERN = /^\s*(?:[^\s\p{L}\p{N}]|o|\(?(?:[\d.]*\d|\p{L}|[ivx]{2,4})[.)]|\[\d+\])$/iu;
 const TAB_SYMBOL = "⇥";
+/** Google Docs saves a tab as this many no-break spaces. A longer run, which may skip a column, gets more symbols. */
+const SPACES_PER_TAB = 8;
 
 export type MarkupFormat = "html" | "markdown";
 
@@ -67,7 +69,7 @@ function listLines(block: HTMLElement, { text, nodes }: InlineText, format: Mark
       const minSpaceCount = /[.!?]/.test(content.charAt(index - 1)) ? 4 : 2;
       if (tabCount === 0 && spaces.replace(/[ \t]/g, "").length < minSpaceCount) continue;
       const startsLine = index === 0;
-      const symbols = TAB_SYMBOL.repeat(Math.max(tabCount, 1));
+      const symbols = TAB_SYMBOL.repeat(tabCount || Math.ceil(spaces.length / SPACES_PER_TAB));
       gaps.push({ start, end, startsLine, replacement: `${startsLine ? "" : "\u2028"}${symbols} ` });
       if (startsLine || (index < 40 && LIST_MARKER_PATTERN.test(content.slice(0, index)))) continue;
       // A word processor saves its tabs in HTML, but no view of Markdown has columns of tabs.
