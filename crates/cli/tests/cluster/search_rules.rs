@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use crate::fixture::Fixture;
 
 const STARTER_RULES: &str = include_str!("../../assets/health_search_rules.toml");
+const STARTER_LAY_PHRASES: &str = include_str!("../../assets/health_lay_phrases.toml");
 
 fn run_search(fixture: &Fixture, term: &str) -> Value {
     let output = fixture.create_command(&format!("search {term} --config client.toml --json")).output().unwrap();
@@ -93,4 +94,34 @@ fn search_prints_no_line_separator_or_direction_override() {
     );
     assert!(fixture.run_command("search zyzzyva --config client.toml --json").is_ascii());
     assert_eq!(run_search(&fixture, "zyzzyva")["hits"][0]["title"], title);
+}
+
+#[test]
+fn import_gives_lay_phrases_to_the_first_row_of_each_topic() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("");
+    fixture.write_file("phrases.toml", STARTER_LAY_PHRASES);
+    fixture
+        .write_file("guides.csv", "id,title,topic,text\ng1,About gout,GOUT,a\ng2,Treating gout,Gout,b\ng3,Croup,,c\n");
+    let list_keys = |term: &str| {
+        let hits = run_search(&fixture, term)["hits"].as_array().unwrap().clone();
+        let keys = hits.into_iter().map(|hit| hit["key"].as_str().unwrap().to_owned());
+        Vec::from_iter(keys.filter(|key| ["g1", "g2", "g3"].contains(&key.as_str())))
+    };
+    let import = "import guides.csv --lay-phrases phrases.toml";
+    run_edit(&fixture, &format!("{import} --topic-field topic"));
+    assert_eq!([list_keys("uric acid toe"), list_keys("barking seal")], [vec!["g1"], vec![]]);
+    assert_eq!(run_search(&fixture, "uric acid toe")["is_approximate"], true);
+    assert_eq!(run_edit(&fixture, &format!("{import} --topic-field topic"))["unchanged"], 3);
+    run_edit(&fixture, import);
+    assert_eq!([list_keys("uric acid toe"), list_keys("barking seal")], [vec![], vec!["g3"]]);
+
+    for (phrases, expected_message) in [
+        ("Gout = 'sore toe'", "expected a sequence"),
+        ("Gout = []\ngout = []", "occurs twice"),
+        (&format!("Gout = {:?}", vec!["sore toe"; 200]), "has too many phrases"),
+    ] {
+        fixture.write_file("phrases.toml", phrases);
+        fixture.assert_usage_error(&format!("{import} --config editor.toml"), expected_message);
+    }
 }

@@ -20,6 +20,7 @@ mod inner_words;
 mod labels;
 mod list;
 mod matching;
+mod narration;
 mod notation;
 mod page_extension;
 mod pair_page;

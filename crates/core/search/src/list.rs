@@ -1,5 +1,7 @@
 //! Posting lists: their keys and their encoding.
 
+use std::ops::RangeInclusive;
+
 use serde::Deserialize;
 use tpir_table::INDEX_KEY_PREFIX;
 
@@ -17,6 +19,8 @@ const MAX_KEY_TERM_BYTES: usize = 64;
 
 /// The `text_strength` of a keyword.
 pub(crate) const KEYWORD_STRENGTH: u8 = 10;
+/// Those of a word of lay phrases. Readers of revision 6 and earlier take each for the best word of a text.
+pub(crate) const LAY_STRENGTHS: RangeInclusive<u8> = 11..=14;
 /// The `text_strength` of an abbreviation of words of the title.
 pub(crate) const ABBREVIATION_STRENGTH: u8 = 9;
 

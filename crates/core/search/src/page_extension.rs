@@ -25,6 +25,8 @@ pub(crate) struct Extension {
     pub pages_have_short_titles: bool,
     pub rules: PhraseRules,
     pub scopes: EditorScopes,
+    /// Whether a record had lay phrases when the index was built.
+    pub has_lay_phrases: bool,
 }
 
 impl Extension {
@@ -44,7 +46,9 @@ impl Extension {
         if *self == Self::default() {
             return Vec::new();
         }
-        let bytes = postcard::to_stdvec(self).expect("a Vec has no limit");
+        let mut bytes = postcard::to_stdvec(self).expect("a Vec has no limit");
+        // The decoder supplies a last zero, so the page of a table without lay phrases stays as it was.
+        bytes.pop_if(|byte| *byte == 0);
         // A word has no byte below 32, so those become the characters from U+0100.
         let convert_byte = |byte: u8| char::from_u32(u32::from(byte) + if byte < 32 { 0x100 } else { 0 });
         let text = String::from_iter(bytes.into_iter().flat_map(convert_byte));

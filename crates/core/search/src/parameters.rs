@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// Every revision keeps the lists of the index words, so each reader of the format can use each revision. Revision 1
 /// added inner words and pair pages, 2 the editors' scopes, 3 stop words in smaller pair pages, and 4 and 5 lists of
-/// numbers and signs. Revision 6 has those of tokens, and the text of HTML.
-pub const INDEX_REVISION: u8 = 6;
+/// numbers and signs. Revision 6 has those of tokens, and the text of HTML. Revision 7 has lay phrases.
+pub const INDEX_REVISION: u8 = 7;
 
 /// The most lookups of a search, all in one round. See [`crate::Vocabulary::get_lookup_count`].
 pub const LOOKUP_COUNT: usize = 4;

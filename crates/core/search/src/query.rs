@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
 use crate::list::{Entry, ListKey};
+use crate::narration::{is_narrative, is_personal_pronoun};
 use crate::notation::{continues_number, is_digit};
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::score::compute_word_weight;
@@ -50,6 +51,16 @@ const UNTITLED_WORD_FACTOR: f32 = 0.6;
 /// have it in the title. They are unchanged if its `shard_bits` and `rarity` add up to [`NEUTRAL_SUBJECT_BITS`].
 const SUBJECT_BIT_FACTOR: f32 = 0.1;
 const NEUTRAL_SUBJECT_BITS: f32 = 14.0;
+
+/// With this many content words, a term has too few lookups for its narrative words and for doubtful readings.
+const MIN_PHRASE_WORD_COUNT: usize = 3;
+
+/// In such a term, reduces the likelihoods and the weight of a narrative word. Its list still precedes a prefix list.
+const NARRATIVE_WORD_FACTOR: f32 = 0.45;
+
+/// In such a term, reduces the likelihood of a split, of a correction of several edits, and of a reading that no title
+/// has. An unknown word among several known ones is often an ordinary word that the table lacks.
+const DOUBTFUL_READING_FACTOR: f32 = 0.55;
 
 /// Exceeds the priority of every other list.
 const UNKNOWN_WORD_PRIORITY: f32 = 100.0;
@@ -99,6 +110,10 @@ pub(crate) struct QueryWord {
     pub is_acronym: bool,
     /// Whether the vocabulary has the stem, which makes a misspelling or an unfinished word unlikely.
     pub is_known: bool,
+    /// Whether the term has [`MIN_PHRASE_WORD_COUNT`] content words, and [`is_narrative`] holds for this one.
+    is_narrative: bool,
+    /// See [`WordLists::is_untitled`].
+    is_untitled: bool,
     /// Whether it is unknown, and the vocabulary has a correction for it.
     may_be_misspelt: bool,
 }
@@ -125,6 +140,11 @@ impl WordLists {
             }
             Some(_) => 1.0,
         }
+    }
+
+    /// Returns whether the vocabulary has the word, and no title had it when the index was built.
+    fn is_untitled(&self) -> bool {
+        self.is_known && self.get_title_evidence() == 0
     }
 
     /// Grows with the number of titles that have the word.
@@ -157,6 +177,8 @@ pub(crate) struct Query {
     pub words: Vec<QueryWord>,
     /// Whether the term has content words after the first [`MAX_WORD_COUNT`].
     pub has_later_words: bool,
+    /// Whether [`is_personal_pronoun`] holds for a token.
+    has_pronoun: bool,
     /// The list or pair page that has a title equal to the term.
     pub title_list_key: ListKey,
     choices: Vec<ListChoice>,
@@ -187,12 +209,13 @@ impl Query {
             spelling: normalize_spelling(term),
             words: Vec::new(),
             has_later_words: content_tokens.len() > MAX_WORD_COUNT,
+            has_pronoun: all_tokens.iter().any(is_personal_pronoun),
             title_list_key: create_title_list_key(&index_words, vocabulary),
             choices: Vec::new(),
         };
         let mut frequent_terms = Vec::new();
-        for token in content_tokens.iter().take(MAX_WORD_COUNT) {
-            frequent_terms.extend(query.add_word(token, content_tokens.len(), vocabulary));
+        for index in 0..content_tokens.len().min(MAX_WORD_COUNT) {
+            frequent_terms.extend(query.add_word(&content_tokens, index, vocabulary));
         }
         if !vocabulary.words.is_empty() {
             query.promote_unknown_words(vocabulary);
@@ -320,12 +343,14 @@ impl Query {
         }
     }
 
-    /// Adds a word with its lists. Returns the frequent terms among the likeliest readings of its index words.
-    fn add_word(&mut self, token: &Token, word_count: usize, vocabulary: &Vocabulary) -> Vec<(WordStatistics, String)> {
-        let (index, stem) = (self.words.len(), stem_word(&token.text).into_owned());
+    /// Adds `tokens[index]` with its lists. Returns the frequent terms among the likeliest readings of its index words.
+    fn add_word(&mut self, tokens: &[&Token], index: usize, vocabulary: &Vocabulary) -> Vec<(WordStatistics, String)> {
+        let (token, word_count) = (tokens[index], tokens.len());
+        let stem = stem_word(&token.text).into_owned();
+        let is_narrative = word_count >= MIN_PHRASE_WORD_COUNT && is_narrative(tokens, index);
         let (whole_term, is_acronym) = (token.get_whole_term(), !token.is_stop_word && is_stop_word(&token.text));
         let index_words = token.list_index_words();
-        let choose_lists = |text: &&str| choose_word_lists(text, token, word_count > 1, vocabulary);
+        let choose_lists = |text: &&str| choose_word_lists(text, token, word_count, vocabulary);
         let parts = Vec::from_iter(index_words.iter().take(MAX_PART_COUNT).map(choose_lists));
         let get_weight = |part: &WordLists| compute_word_weight(part.likeliest.as_ref().map(|term| term.0), vocabulary);
         let weight = parts.iter().map(get_weight).fold(0.0, f32::max);
@@ -341,13 +366,16 @@ impl Query {
             add_choice(ListKey::for_term(&stem_word(text)), 1.0, compute_priority(0.6, weight));
         }
         for part in &parts {
-            let subject_factor =
-                if word_count < MIN_SENTENCE_WORD_COUNT { 1.0 } else { part.estimate_subject_factor(vocabulary) };
+            let subject_factor = match word_count {
+                _ if is_narrative => NARRATIVE_WORD_FACTOR,
+                ..MIN_SENTENCE_WORD_COUNT => 1.0,
+                _ => part.estimate_subject_factor(vocabulary),
+            };
             let factor = subject_factor * if whole_term.is_some() { 0.3 } else { 1.0 };
             for (key, quality, likelihood) in &part.choices {
                 // A close correction or a completion can be the subject itself.
                 let is_close_reading = !part.is_known && (get_correction_quality(1)..1.0).contains(quality);
-                let factor = if is_close_reading { 1.0 } else { factor };
+                let factor = if is_close_reading && !is_narrative { 1.0 } else { factor };
                 let quality = if token.has_separators() { 0.0 } else { *quality };
                 add_choice(key.clone(), quality, compute_priority(factor * likelihood, get_weight(part)));
             }
@@ -359,7 +387,9 @@ impl Query {
             ordinal: token.parse_ordinal(),
             signed_words: Vec::new(),
             root: root.strip_suffix(['i', 'e']).unwrap_or(&root).to_owned(),
-            weight,
+            weight: weight * if is_narrative { NARRATIVE_WORD_FACTOR } else { 1.0 },
+            is_narrative,
+            is_untitled: parts.iter().all(WordLists::is_untitled),
             is_acronym,
             is_known: parts.iter().all(|part| part.is_known),
             may_be_misspelt: parts.iter().any(|part| part.may_be_misspelt),
@@ -373,7 +403,8 @@ impl Query {
     ///
     /// Words that begin a word of the vocabulary are mostly unfinished. One list finds a record with all of them.
     fn promote_unknown_words(&mut self, vocabulary: &Vocabulary) {
-        let mut words = Vec::from_iter(self.words.iter().filter(|word| !word.is_known && !word.is_acronym));
+        let mut words =
+            Vec::from_iter(self.words.iter().filter(|word| !word.is_known && !word.is_acronym && !word.is_narrative));
         let is_finished = |word: &QueryWord| vocabulary.find_completions(&word.token.text).is_empty();
         // At least half of the lookups are left for corrections and other words.
         for index in 0..self.count_chosen_lists(vocabulary) / 2 {
@@ -431,6 +462,19 @@ impl Query {
         vocabulary.get_lookup_count() - usize::from(needs_title_list)
     }
 
+    /// Returns whether the term is a personal sentence for which the lists of `keys` replace the title list. They do if
+    /// one is that of a word that no title had at the last build, since only newer titles can then fill it.
+    pub fn can_skip_title_list(&self, keys: &[ListKey], vocabulary: &Vocabulary) -> bool {
+        let has_short_list = |word: &QueryWord| word.is_untitled && keys.contains(&ListKey::for_term(&word.stem));
+        // The vocabulary of a table with pair pages may come from a sample.
+        !vocabulary.has_pair_pages()
+            && vocabulary.extension.has_lay_phrases
+            && self.words.len() >= keys.len()
+            && (self.has_pronoun || self.words.iter().any(|word| word.is_narrative))
+            && !self.words.iter().any(|word| word.token.has_digit())
+            && self.words.iter().any(has_short_list)
+    }
+
     /// Returns the keys of up to `count` different lists, the most useful first. Rarities are coarse, so priorities are
     /// often equal; the word that more titles have is then likelier to be the subject.
     pub fn choose_lists(&self, count: usize) -> Vec<ListKey> {
@@ -485,8 +529,8 @@ pub(crate) fn normalize_spelling(text: &str) -> String {
     text.chars().filter(|character| !character.is_whitespace()).flat_map(char::to_lowercase).collect()
 }
 
-/// Chooses the lists of `text`, an index word of `token`.
-fn choose_word_lists(text: &str, token: &Token, has_other_words: bool, vocabulary: &Vocabulary) -> WordLists {
+/// Chooses the lists of `text`, an index word of `token`, in a term of `word_count` content words.
+fn choose_word_lists(text: &str, token: &Token, word_count: usize, vocabulary: &Vocabulary) -> WordLists {
     let stem = &*stem_word(text);
     let statistics = vocabulary.find_statistics(text, stem);
     let is_known = statistics.is_some();
@@ -506,6 +550,7 @@ fn choose_word_lists(text: &str, token: &Token, has_other_words: bool, vocabular
     let completions = vocabulary.find_completions(text).iter().filter(is_completion).take(MAX_COMPLETION_COUNT);
     let mut readings = Vec::from_iter(completions.map(|word| (word, PREFIX_QUALITY)));
     let prefix_likelihood = if readings.is_empty() { likelihoods.prefix } else { likelihoods.completed_prefix };
+    let doubt_factor = if word_count >= MIN_PHRASE_WORD_COUNT { DOUBTFUL_READING_FACTOR } else { 1.0 };
     let mut may_be_misspelt = false;
     if statistics.is_none_or(|statistics| statistics.title_frequency == TitleFrequency::Never) {
         let corrections = list_corrections(text, vocabulary);
@@ -515,7 +560,7 @@ fn choose_word_lists(text: &str, token: &Token, has_other_words: bool, vocabular
         let has_close_reading = readings.iter().any(|&(_, quality)| quality > get_correction_quality(2));
         let likelihood = if has_close_reading { likelihoods.split } else { likelihoods.closest_split };
         let parts = find_split(text, vocabulary).into_iter().flatten();
-        choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihood)));
+        choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, doubt_factor * likelihood)));
     }
     if let Some((spelling, likelihood)) = find_respelling(token, vocabulary) {
         if let Some(word) = vocabulary.find_word(&spelling).filter(|_| !is_known) {
@@ -525,7 +570,7 @@ fn choose_word_lists(text: &str, token: &Token, has_other_words: bool, vocabular
         choices.push((ListKey::for_term(&spelling), 1.0, 0.7 * likelihood));
     }
     let mut likelihood = likelihoods.reading;
-    if has_other_words && text.len() <= MAX_SHORT_WORD_BYTES {
+    if word_count > 1 && text.len() <= MAX_SHORT_WORD_BYTES {
         likelihood *= SHORT_WORD_COMPLETION_FACTOR;
     }
     let take_reading = |_| take_best(&mut readings, |&(word, quality)| estimate_likelihood(word, quality));
@@ -533,7 +578,8 @@ fn choose_word_lists(text: &str, token: &Token, has_other_words: bool, vocabular
         let stem = stem_word(&word.text);
         let key = ListKey::for_term(&stem);
         if choices.iter().all(|(other, ..)| *other != key) {
-            choices.push((key, if is_known { quality * KNOWN_WORD_FACTOR } else { quality }, likelihood));
+            let factor = if word.is_title_word() && quality > get_correction_quality(2) { 1.0 } else { doubt_factor };
+            choices.push((key, if is_known { quality * KNOWN_WORD_FACTOR } else { quality }, factor * likelihood));
             likelihood *= 0.8;
             likeliest.get_or_insert((word.statistics, stem.into_owned()));
         }

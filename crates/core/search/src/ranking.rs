@@ -4,7 +4,7 @@ use crate::connectors::follow_same_word;
 use crate::coverage::Coverage;
 use crate::designations::count_designations;
 use crate::inner_words::{has_inner_word, strip_article};
-use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
+use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH, LAY_STRENGTHS};
 use crate::matching::{
     Grade, STEM_QUALITY, adds_name_hyphen, are_equal, compare_tokens, grade_signs, have_same_digits,
 };
@@ -48,6 +48,8 @@ pub(crate) struct Rating {
     pub has_all_words: bool,
     /// Whether the record has a word of the query, and lacks at most its numbers and their units.
     pub has_all_names: bool,
+    /// Whether the record's lay phrases have a word of the query.
+    pub has_lay_word: bool,
     /// For the term, and for the term with its synonyms replaced.
     coverages: [Coverage; 2],
     /// The index of the query that gave the score.
@@ -93,6 +95,8 @@ impl Rating {
 struct WordMatch {
     title_quality: f32,
     text_quality: f32,
+    /// Whether the record's lay phrases have the word.
+    is_lay_word: bool,
     /// That of the title and the keywords.
     grade: Grade,
     /// That of the lists that have the record for a word outside its entry.
@@ -201,6 +205,7 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         has_all_words_in_title,
         has_all_words,
         has_all_names,
+        has_lay_word: overlap.lay_weight > 0.0,
         coverages: [coverage, Coverage::default()],
         query_index: 0,
         has_stop_word,
@@ -359,6 +364,7 @@ impl Matcher<'_> {
                     continue;
                 }
                 word_match.text_quality = word_match.text_quality.max(quality);
+                word_match.is_lay_word |= choice.quality == 1.0 && LAY_STRENGTHS.contains(&text_strength);
                 word_match.list_grade = word_match.list_grade.max(match choice.word_indexes.len() {
                     _ if choice.quality < 1.0 || token.is_number() || token.get_sign().is_some() => Grade::Approximate,
                     1 if text_strength == KEYWORD_STRENGTH => Grade::Whole,
@@ -411,7 +417,9 @@ impl Matcher<'_> {
         for (word, word_match) in self.query.words.iter().zip(&self.query_matches) {
             overlap.query_weight += word.weight;
             overlap.matched_query_weight += word.weight * word_match.title_quality.max(word_match.text_quality);
-            overlap.text_weight += word.weight * (word_match.text_quality - word_match.title_quality).max(0.0);
+            let text_weight = word.weight * (word_match.text_quality - word_match.title_quality).max(0.0);
+            overlap.text_weight += text_weight;
+            overlap.lay_weight += if word_match.is_lay_word { text_weight } else { 0.0 };
         }
         for (index, (word, stem)) in self.title_words.iter().zip(&self.title_stems).enumerate() {
             let weight = compute_word_weight(vocabulary.find_statistics(word, stem), vocabulary);

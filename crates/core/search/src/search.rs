@@ -58,7 +58,10 @@ impl Search {
                 }
             }
         }
-        keys.truncate(query.count_chosen_lists(vocabulary));
+        keys.truncate(vocabulary.get_lookup_count());
+        if !query.can_skip_title_list(&keys, vocabulary) {
+            keys.truncate(query.count_chosen_lists(vocabulary));
+        }
         keys.resize(vocabulary.get_lookup_count(), query.title_list_key.clone());
         let is_synonym_reordered = replaced_term.is_some_and(|term| term.is_reordered);
         Self { query, synonym_query, is_synonym_reordered, pinned_term: select_pinned_text(term), keys }

@@ -8,7 +8,7 @@ use crate::ranking::{EXACT_TITLE_BONUS, Rating};
 use crate::results::{MAX_HIT_COUNT, SearchHit, SearchResults};
 
 /// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`] unless it
-/// lacks only numbers.
+/// lacks only numbers or its lay phrases match.
 const MIN_SCORE_RATIO: f32 = 0.4;
 const MIN_SCORE: f32 = 0.08;
 
@@ -40,7 +40,7 @@ fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorSco
     let is_strong = |(entry, rating): &(Entry, Rating)| {
         let scope_ids = scopes.find_scope_ids(entry.key);
         let comparable = best_scores.iter().filter(|(other_ids, _)| other_ids.iter().all(|id| scope_ids.contains(id)));
-        let score_floor = if rating.has_all_names { 0.0 } else { MIN_SCORE };
+        let score_floor = if rating.has_all_names || rating.has_lay_word { 0.0 } else { MIN_SCORE };
         let min_score = comparable.map(|(_, best_score)| MIN_SCORE_RATIO * best_score).fold(score_floor, f32::max);
         rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score
     };

@@ -47,8 +47,8 @@ pub use metadata::{MatrixMetadata, MetadataDiff};
 pub use probe::{KeyHash, OPEN_SEPARATOR, PROBE_COUNT, Probe};
 pub use proof::{VerifiedRow, verify_half, verify_row};
 pub use record::{
-    CREDENTIAL_KEY_PREFIX, DEFAULT_MAX_VALUE_BYTES, INDEX_KEY_PREFIX, MAX_INDEX_VALUE_BYTES, MAX_KEY_BYTES,
-    MAX_KEYWORD_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES, Record, SearchHints, is_user_key, validate_key,
+    CREDENTIAL_KEY_PREFIX, DEFAULT_MAX_VALUE_BYTES, INDEX_KEY_PREFIX, LAY_PHRASES_PREFIX, MAX_INDEX_VALUE_BYTES,
+    MAX_KEY_BYTES, MAX_KEYWORD_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES, Record, SearchHints, is_user_key, validate_key,
 };
 pub use root::{Delegation, RootChain, RootDocument, VerifiedChain};
 pub use row::{decode_row, encode_row, find_record, hash_row};

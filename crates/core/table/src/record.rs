@@ -12,6 +12,8 @@ pub const MAX_KEY_BYTES: usize = 256;
 pub const MAX_TITLE_BYTES: usize = 512;
 /// The limit on the total length of a record's keywords, plus one for each. A [`Declaration`] is stored as one of them.
 pub const MAX_KEYWORD_BYTES: usize = 1024;
+/// Starts a keyword whose rest describes the record in everyday words. Those find it, but never as an exact match.
+pub const LAY_PHRASES_PREFIX: &str = "lay phrases:";
 /// The upper bound on a table's `max_value_bytes`.
 pub const MAX_VALUE_BYTES: u32 = 1 << 20;
 pub const DEFAULT_MAX_VALUE_BYTES: u32 = 4096;

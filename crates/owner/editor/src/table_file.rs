@@ -12,6 +12,7 @@ mod json_array;
 mod json_reader;
 mod json_wrapper;
 mod key_index;
+mod lay_phrases;
 mod line_reader;
 mod link_mapping;
 mod mapping;
@@ -36,6 +37,7 @@ pub(crate) use self::fields::find_field_index;
 use self::hints::StatedHints;
 use self::json::JsonDecoder;
 use self::key_index::KeyIndex;
+use self::lay_phrases::LayPhrases;
 use self::line_reader::{LineReader, Position};
 pub use self::writer::TableFileWriter;
 
@@ -48,6 +50,7 @@ pub struct TableFile {
     file: File,
     decoder: Box<dyn RowDecoder>,
     data_start: Position,
+    lay_phrases: Option<LayPhrases>,
 }
 
 /// Where [`TableFile::scan`] found a record.
@@ -76,6 +79,8 @@ pub(crate) struct TableRow {
     /// What the row makes of an absent key.
     pub record: Record,
     pub declaration_changes: DeclarationChanges,
+    /// The value of `--topic-field`, if that is given.
+    topic: Option<Box<str>>,
 }
 
 enum DecodedRow {
@@ -150,7 +155,7 @@ impl TableFile {
             let read_result = self.decoder.read_row(&mut reader, &mut row);
             let is_last_row = read_result.is_err() || row.is_empty();
             let result = read_result.and_then(|()| {
-                match self.decoder.decode_row(decode_text(&row)?)? {
+                match self.decode_row(&row)? {
                     DecodedRow::Record(table_row) => {
                         let record = &table_row.record;
                         largest_value_bytes = record.value.len().max(largest_value_bytes);
@@ -183,6 +188,7 @@ impl TableFile {
         ensure!(errors.is_empty(), "{} has invalid rows:\n  {}", self.path.display(), errors.join("\n  "));
         keys.describe_equivalent_keys().chain(self.decoder.get_warning()).for_each(|warning| warnings.push(warning));
         let mut warnings = warnings.into_messages();
+        warnings.extend(self.lay_phrases.as_ref().and_then(LayPhrases::describe_unused_topics));
         warnings.extend(
             totals_line_number.map(|line| format!("line {line} looks like a totals row, but is read as a record")),
         );
@@ -199,8 +205,18 @@ impl TableFile {
         let mut row = vec![0; location.byte_count as usize];
         self.file.read_exact_at(&mut row, location.offset).with_context(describe_change)?;
         ensure!(crc32fast::hash(&row) == location.checksum, describe_change());
-        let DecodedRow::Record(row) = self.decoder.decode_row(decode_text(&row)?)? else { bail!(describe_change()) };
+        let DecodedRow::Record(row) = self.decode_row(&row)? else { bail!(describe_change()) };
         Ok(row)
+    }
+
+    fn decode_row(&self, row: &[u8]) -> Result<DecodedRow> {
+        let mut decoded_row = self.decoder.decode_row(decode_text(row)?)?;
+        if let (Some(lay_phrases), DecodedRow::Record(row)) = (&self.lay_phrases, &mut decoded_row)
+            && let Some(topic) = row.topic.take().map(String::from).or_else(|| row.record.title.clone())
+        {
+            lay_phrases.add_keyword(&mut row.record, &topic);
+        }
+        Ok(decoded_row)
     }
 
     fn read_header(path: &Path, arguments: &TableFileArgs) -> Result<Self> {
@@ -214,7 +230,8 @@ impl TableFile {
             None => bail!("the file extension is not .csv, .tsv or .jsonl; pass --format csv, tsv or jsonl"),
         };
         let data_start = reader.position();
-        Ok(Self { path: path.to_owned(), file, decoder, data_start })
+        let lay_phrases = arguments.lay_phrases.as_deref().map(LayPhrases::read_file).transpose()?;
+        Ok(Self { path: path.to_owned(), file, decoder, data_start, lay_phrases })
     }
 }
 

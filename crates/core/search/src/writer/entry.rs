@@ -1,6 +1,6 @@
 //! What the postings of a record carry: its title as readers see it, and its keywords.
 
-use tpir_table::{Record, is_user_key};
+use tpir_table::{LAY_PHRASES_PREFIX, Record, is_user_key};
 
 use super::record_text::get_title;
 use crate::list::OwnedEntry;
@@ -31,18 +31,23 @@ impl OwnedEntry {
     }
 }
 
+/// Returns the keywords of `record` other than its lay phrases, which no entry carries.
+fn list_keywords(record: &Record) -> impl Iterator<Item = &String> {
+    record.hints.keywords.iter().filter(|keyword| !keyword.starts_with(LAY_PHRASES_PREFIX))
+}
+
 /// Returns the content index words of each keyword of `record`.
 pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
     let list_words = |keyword: &String| -> Vec<String> {
         select_content_words(&split_words(keyword)).into_iter().map(str::to_owned).collect()
     };
-    record.hints.keywords.iter().flat_map(list_words).collect()
+    list_keywords(record).flat_map(list_words).collect()
 }
 
 /// Splits the keywords of `record` into the shortest pieces that give the same tokens by themselves.
 pub(super) fn list_keyword_pieces(record: &Record) -> Vec<String> {
     let mut pieces = Vec::new();
-    for keyword in &record.hints.keywords {
+    for keyword in list_keywords(record) {
         let normalized = normalize_characters(keyword);
         let tokens = split_normalized_tokens(&normalized);
         if tokens.is_empty() {

@@ -7,13 +7,16 @@ use foldhash::HashMap;
 use tpir_table::Record;
 
 use super::entry::{KEYWORD_SEPARATOR, join_keywords, list_keyword_pieces, list_keyword_words};
+use super::lay_terms::list_lay_terms;
 use super::pair_pages::{PageEncoder, PagedEntry};
 use super::record_text::get_text;
 use super::term_table::{Term, TermTable};
 use super::text_terms::select_text_terms;
 use super::truncation::TITLE_VARIANT_GROUP;
 use crate::inner_words::list_inner_words;
-use crate::list::{ABBREVIATION_STRENGTH, KEYWORD_STRENGTH, ListKey, OwnedEntry, Posting, Relevance, hash_terms};
+use crate::list::{
+    ABBREVIATION_STRENGTH, KEYWORD_STRENGTH, LAY_STRENGTHS, ListKey, OwnedEntry, Posting, Relevance, hash_terms,
+};
 use crate::parameters::Parameters;
 use crate::query::{MAX_SHORT_WORD_BYTES, take_rarest_term};
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
@@ -102,6 +105,7 @@ impl Indexer {
             let text_weight = if is_in_title { 0.0 } else { word_weight * get_text_quality(text_strength) };
             let matched_query_weight = if is_in_title { word_weight } else { text_weight };
             let overlap = Overlap {
+                lay_weight: if LAY_STRENGTHS.contains(&text_strength) { text_weight } else { 0.0 },
                 query_weight: word_weight,
                 matched_query_weight,
                 text_weight,
@@ -179,7 +183,11 @@ impl Indexer {
                 add_posting(key, Relevance { group, ..compute_relevance(weight, weight.min(title_weight), 0) });
             }
         }
-        for (term, text_strength) in select_text_terms(&self.terms, &get_text(record), &title_words, &terms) {
+        let mut other_terms = select_text_terms(&self.terms, &get_text(record), &title_words, &terms);
+        // The first posting for a list is kept, and only an abbreviation says more than a lay phrase.
+        let abbreviation_count = other_terms.iter().take_while(|term| term.1 == ABBREVIATION_STRENGTH).count();
+        other_terms.splice(abbreviation_count..abbreviation_count, list_lay_terms(&self.terms, record));
+        for (term, text_strength) in other_terms {
             let expansion =
                 find_expansion(&term.stem, &title_words, 2).filter(|_| text_strength == ABBREVIATION_STRENGTH);
             let matched_title_weight = weights[expansion.unwrap_or_default()].iter().sum();

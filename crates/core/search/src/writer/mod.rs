@@ -4,6 +4,7 @@ mod build;
 mod dictionary;
 mod entry;
 mod indexer;
+mod lay_terms;
 mod memo_table;
 mod outdated_index;
 mod page_budget;

@@ -6,6 +6,7 @@ use foldhash::{HashMap, HashSet};
 use tpir_table::Record;
 
 use super::entry::list_keyword_words;
+use super::lay_terms::visit_lay_words;
 use super::page_budget::MAX_WORDS_BYTES;
 use super::record_text::get_text;
 use super::text_terms::is_text_word;
@@ -45,12 +46,15 @@ struct WordCounts {
     record_count: u32,
     /// Records that have the word in the title or keywords.
     title_count: u32,
+    /// Records that have the word in their lay phrases, but not in the title or keywords.
+    lay_count: u32,
 }
 
 impl WordCounts {
     fn add_counts(&mut self, other: Self) {
         self.record_count += other.record_count;
         self.title_count += other.title_count;
+        self.lay_count += other.lay_count;
     }
 }
 
@@ -75,8 +79,15 @@ impl VocabularyTrainer {
         let mut seen_words: HashSet<String> = list_keyword_words(record).into_iter().collect();
         seen_words.extend(select_content_words(&split_words(entry.to_ref().title)).into_iter().map(str::to_owned));
         for word in seen_words.iter().filter(|word| word.len() <= MAX_WORD_BYTES) {
-            self.words.entry(word.clone()).or_default().add_counts(WordCounts { record_count: 1, title_count: 1 });
+            let counts = WordCounts { record_count: 1, title_count: 1, lay_count: 0 };
+            self.words.entry(word.clone()).or_default().add_counts(counts);
         }
+        visit_lay_words(record, |word| {
+            if seen_words.insert(word.to_owned()) {
+                let counts = WordCounts { record_count: 1, title_count: 0, lay_count: 1 };
+                self.words.entry(word.to_owned()).or_default().add_counts(counts);
+            }
+        });
         visit_words(&get_text(record), |word, _| {
             if is_text_word(word) && !seen_words.contains(word) && !is_stop_word(word) {
                 seen_words.insert(word.to_owned());
@@ -174,19 +185,20 @@ impl VocabularyTrainer {
         let extension = Extension {
             revision,
             is_large,
+            has_lay_phrases: self.words.values().any(|counts| counts.lay_count > 0),
             shard_bits: paged_words.map(|word| b'0' | word.statistics.shard_bits).collect(),
             ..Extension::default()
         };
         Vocabulary { parameters, extension, words }
     }
 
-    /// Returns the most common words, then title words by frequency, then other words that occur twice.
+    /// Returns the most common words, then title words and those of lay phrases by frequency, then other words that occur twice.
     fn select_words(&self, max_text_bytes: usize) -> Vec<(&String, WordCounts)> {
         let mut words: Vec<_> = self.words.iter().map(|(word, &counts)| (word, counts)).collect();
-        words.retain(|(_, counts)| counts.title_count > 0 || counts.record_count > 1);
+        words.retain(|(_, counts)| counts.title_count + counts.lay_count > 0 || counts.record_count > 1);
         words.sort_unstable_by_key(|&(word, counts)| (Reverse(counts.record_count), word));
         let common_word_count = COMMON_WORD_COUNT.min(words.len());
-        words[common_word_count..].sort_by_key(|(_, counts)| Reverse(counts.title_count));
+        words[common_word_count..].sort_by_key(|(_, counts)| Reverse((counts.title_count, counts.lay_count)));
         let mut text_bytes = 0;
         words.retain(|(word, _)| {
             text_bytes += word.len();

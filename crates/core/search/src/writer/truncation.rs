@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use tpir_table::MAX_INDEX_VALUE_BYTES;
 
 use crate::editor_scopes::EditorScopes;
-use crate::list::{ABBREVIATION_STRENGTH, Entry, ListKey, ListKind, Posting};
+use crate::list::{ABBREVIATION_STRENGTH, Entry, LAY_STRENGTHS, ListKey, ListKind, Posting};
 
 /// The capacity of every list but a title list, before compression.
 pub(super) const LIST_BYTES: usize = 4096;
@@ -37,6 +37,15 @@ pub(super) fn is_text_posting(posting: &Posting) -> bool {
     (1..=ABBREVIATION_STRENGTH).contains(&posting.relevance.text_strength)
 }
 
+fn is_lay_posting(posting: &Posting) -> bool {
+    LAY_STRENGTHS.contains(&posting.relevance.text_strength)
+}
+
+/// Returns whether a title or a keyword caused `posting`.
+pub(super) fn is_title_posting(posting: &Posting) -> bool {
+    !is_text_posting(posting) && !is_lay_posting(posting)
+}
+
 pub(super) struct Selection {
     /// Whether each posting is kept.
     pub is_kept: Vec<bool>,
@@ -55,12 +64,12 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting], scopes: &Edit
         (Reverse((relevance.weight, entry.rank)), entry.title.len(), entry.key)
     });
     scopes.limit_shares(&mut order, |&index| postings[index].entry);
-    let mut group_sizes: HashMap<(u8, bool, &str), usize> = HashMap::default();
+    let mut group_sizes: HashMap<(u8, bool, bool, &str), usize> = HashMap::default();
     let mut turns: Vec<(usize, usize)> = Vec::with_capacity(postings.len());
     for index in order {
         let posting = &postings[index];
-        let is_text = is_text_posting(posting);
-        let group = (posting.relevance.group, is_text, if is_title_list { posting.entry.title } else { "" });
+        let (is_text, is_lay) = (is_text_posting(posting), is_lay_posting(posting));
+        let group = (posting.relevance.group, is_text, is_lay, if is_title_list { posting.entry.title } else { "" });
         let group_size = group_sizes.entry(group).or_default();
         if is_title_list && posting.relevance.group == TITLE_VARIANT_GROUP {
             turns.extend((*group_size == 0).then_some((1, index)));
@@ -92,7 +101,7 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting], scopes: &Edit
         if list_bytes <= capacity && posting_count <= MAX_POSTING_COUNT {
             selection.is_kept[index] = true;
         } else {
-            selection.is_truncated |= !is_text_posting(&postings[index]);
+            selection.is_truncated |= is_title_posting(&postings[index]);
             selection.loses_title |= is_title_list && turn == 0;
         }
     }

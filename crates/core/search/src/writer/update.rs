@@ -10,7 +10,7 @@ use tpir_table::Record;
 use super::indexer::{Indexer, OwnedPosting};
 use super::memo_table::MemoTable;
 use super::statistics::{STATISTICS_KEY, Statistics};
-use super::truncation::{LIST_BYTES, is_text_posting, measure_posting, select_postings};
+use super::truncation::{LIST_BYTES, is_text_posting, is_title_posting, measure_posting, select_postings};
 use crate::entry_codec::{decode_entries, list_coded_words};
 use crate::error::IndexError;
 use crate::list::{ListKey, OwnedEntry, PostingList, Relevance};
@@ -182,7 +182,7 @@ fn apply_changes(
     changes: &[ListChange],
 ) -> Result<(Option<Vec<u8>>, bool), IndexError> {
     let is_depleted = |list: &PostingList| {
-        let title_postings = list.postings.iter().filter(|posting| !is_text_posting(posting));
+        let title_postings = list.postings.iter().filter(|posting| is_title_posting(posting));
         list.is_truncated
             && title_postings.map(|posting| measure_posting(&posting.entry)).sum::<usize>() < LIST_BYTES / 8
     };

@@ -113,13 +113,15 @@ pub fn read_searches(path: &Path) -> Vec<LabelledSearch> {
     std::fs::read_to_string(path).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-/// Reads JSON Lines with the fields `key`, `title` and `value`, or MedQuAD's `id`, `question` and `answer`.
+/// Reads JSON Lines with the fields `key`, `title`, `value` and any `keywords`, or MedQuAD's `id`, `question` and `answer`.
 pub fn read_records(path: &Path) -> Vec<Record> {
     let parse_line = |line: &str| {
         let object: Value = serde_json::from_str(line).unwrap();
         let [key, title, value] = [["key", "id"], ["title", "question"], ["value", "answer"]]
             .map(|names| names.iter().find_map(|name| object[name].as_str()).unwrap_or_default());
-        create_record(key, title, value)
+        let mut record = create_record(key, title, value);
+        record.hints.keywords = serde_json::from_value(object["keywords"].clone()).unwrap_or_default();
+        record
     };
     std::fs::read_to_string(path).unwrap().par_lines().map(parse_line).collect()
 }

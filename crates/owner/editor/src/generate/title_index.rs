@@ -3,7 +3,7 @@
 //! The keys' hashes choose where a long list is split, so an edit changes only the pages near it and their ancestors.
 
 use tpir_protocol::edit::UserRecord;
-use tpir_table::ValueFormat;
+use tpir_table::{LAY_PHRASES_PREFIX, ValueFormat};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
@@ -44,7 +44,8 @@ impl TitleEntry {
         if record.declaration.format == Some(ValueFormat::Html) {
             title = html_escape::decode_html_entities(&title).into();
         }
-        if uses_keyword && let Some(keyword) = record.keywords.first().filter(|&keyword| *keyword != title) {
+        let first_keyword = record.keywords.iter().find(|keyword| !keyword.starts_with(LAY_PHRASES_PREFIX));
+        if uses_keyword && let Some(keyword) = first_keyword.filter(|&keyword| *keyword != title) {
             title = format!("{keyword}: {title}");
         }
         let folded_title = title.nfkd().filter(|&character| !is_combining_mark(character)).flat_map(char::to_lowercase);

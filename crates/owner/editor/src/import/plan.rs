@@ -134,7 +134,7 @@ impl ScannedFile {
     pub fn new(file: &TableFile, max_value_bytes: u32, report_progress: impl Fn(u64)) -> Result<Self> {
         let mut records = HashMap::new();
         let mut order_check = ReadingOrderCheck::default();
-        let summary = file.scan_rows(max_value_bytes, |location, TableRow { record, declaration_changes }| {
+        let summary = file.scan_rows(max_value_bytes, |location, TableRow { record, declaration_changes, .. }| {
             let declaration = declaration_changes.apply_to(Default::default());
             order_check.check_value(&String::from_utf8_lossy(&record.key), &record.value, declaration);
             let scanned_record = ScannedRecord {
@@ -297,7 +297,7 @@ impl PendingEdit {
     pub fn build_operation(&self, file: Option<&TableFile>, options: ImportOptions) -> Result<Operation> {
         let build_put = |location| {
             let file = file.context("the edit is a row, but there is no file")?;
-            let TableRow { record, declaration_changes } = file.read_row(location)?;
+            let TableRow { record, declaration_changes, .. } = file.read_row(location)?;
             let operation = match record.title {
                 None if !options.delete_missing_titles => Operation::put_value(&*self.key, record.value),
                 title => Operation::put(&*self.key, title, record.value),

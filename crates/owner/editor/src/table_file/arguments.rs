@@ -1,7 +1,7 @@
 //! The command-line options of every command that reads a table file.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use encoding_rs::Encoding;
@@ -83,6 +83,12 @@ pub struct TableFileArgs {
     /// Store no keywords
     #[arg(long, conflicts_with = "keyword_fields")]
     pub no_keywords: bool,
+    /// TOML file with a list of everyday phrases for each topic; they find the first row of that topic
+    #[arg(long, value_name = "FILE", conflicts_with = "no_keywords")]
+    pub lay_phrases: Option<PathBuf>,
+    /// Field whose value names a row's topic in --lay-phrases [default: the title]
+    #[arg(long, value_name = "NAME", requires = "lay_phrases")]
+    pub topic_field: Option<String>,
     /// Field with an integer; a higher one comes first among similar search results [default: search_rank]
     #[arg(long, value_name = "NAME")]
     pub rank_field: Option<String>,

@@ -31,6 +31,7 @@ impl BitOrAssign for StatedHints {
 pub(super) struct HintMapping {
     keyword_fields: Vec<String>,
     rank_field: Option<String>,
+    topic_field: Option<String>,
     pub stated_hints: StatedHints,
 }
 
@@ -46,12 +47,19 @@ impl HintMapping {
             Some(name) => Some(require_field(names, name, "--rank-field")?),
             None => find_default_field(names, &[RANK_FIELD]),
         };
-        let has_keywords = arguments.no_keywords || !keyword_fields.is_empty();
+        let topic_field = arguments.topic_field.as_ref().map(|name| require_field(names, name, "--topic-field"));
+        let has_keywords = arguments.no_keywords || !keyword_fields.is_empty() || arguments.lay_phrases.is_some();
         Ok(Self {
             stated_hints: StatedHints { has_keywords, has_rank: rank_field.is_some() },
             keyword_fields,
             rank_field,
+            topic_field: topic_field.transpose()?,
         })
+    }
+
+    /// Returns `None` without `--topic-field`, and an empty topic for a row that lacks that field.
+    pub fn read_topic(&self, fields: &impl Fields) -> Result<Option<Box<str>>> {
+        self.topic_field.as_ref().map(|name| Ok(fields.get_label(name)?.unwrap_or_default().into())).transpose()
     }
 
     pub fn build_hints(&self, fields: &impl Fields) -> Result<SearchHints> {

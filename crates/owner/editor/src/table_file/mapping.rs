@@ -118,7 +118,7 @@ impl FieldMapping {
         {
             record.value.extend(element.as_bytes());
         }
-        Ok(TableRow { record, declaration_changes })
+        Ok(TableRow { record, declaration_changes, topic: self.hints.read_topic(fields)? })
     }
 
     /// A row without the first title field has no title. The other fields are left out where they are empty.
