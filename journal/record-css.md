@@ -41,7 +41,7 @@ fonts, without inspecting their files. I also found that `<font face="Wingdings 
 
 ## Limits and cost
 
-Counters get a frame, and so do lists that are numbered with them.
+Only the counters that Google Docs numbers its lists with are computed, and others get a frame.
 The other two exports in the tests were written by a model in the style of Word and of a CMS, and are not real files.
 
 | Record, in ms for three draws on a shared host | Chromium before | Chromium after | Firefox before | Firefox after |

@@ -66,6 +66,8 @@ const ABSENT_STYLES: [string, ...string[]][] = [
   ['<style>.card{}</style><p class="card">500 mg</p>'],
   ['<style>[class]{}</style><link rel="stylesheet" href="site.css"><p class="card">500 mg</p>'],
   ['<html><body><p class="card">500 mg</p></body></html><style>[class]{}</style>'],
+  ['<style>.lst-kix_a-0{}</style><body class="doc-content"><ul class="lst-kix_a-0 start"><li>5 mg</ul>'],
+  ['<p class="start">5 mg</p>', "5 mg"],
   ['<p class="old" hidden>500 mg</p><p>250 mg</p>'],
 ];
 

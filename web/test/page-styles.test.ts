@@ -18,6 +18,15 @@ const CONVERTED_STYLES = [
   ["<style>[title='a,b']::before{content:attr(data-l) ': '}</style><p title=a,b data-l=Child>5 mg", "Child: 5 mg"],
   ["<style>@media screen{b::after{content:' mg'}}</style><b>5</b>", "5 mg"],
   ["<style>b:not(i)::after{content:' g'}.a::after{content:' mg'}</style><b class=a>5</b>", "5 mg"],
+  [
+    `<style>@import url(https://themes.googleusercontent.com/fonts/css?kit=a);
+    .a.start{counter-reset:a 0}.b.start{counter-reset:b 0}.a>li{counter-increment:a}.b>li{counter-increment:b}
+    .a>li:before{content:"" counter(a,decimal) "."}.b>li:before{content:counter(a,upper-roman) counter(b,lower-latin) ")"}
+    li:before{margin-left:-18pt;display:inline-block;min-width:18pt}ol{list-style-type:none}</style><body class=doc-content>
+    <ol class="a start"><li>Wash<li>Dial</ol><ol class="b start"><li>Child<li>Adult</ol><ol class=a><li>Inject</ol>
+    <ol class="a start"><li>Store</ol>`,
+    "1. Wash\n2. Dial\nIIa) Child\nIIb) Adult\n3. Inject\n1. Store".replaceAll(" ", "\u2003"),
+  ],
   ["Give <span style='font-size:0'>50 mg<b style='font-size:1rem'> 5 mg</b></span>", `Give ${NOTICE} 5 mg`],
   ["Give <span style='color:transparent'>80 mg</span>", `Give ${NOTICE}`],
   ["<dialog>Give 50 mg</dialog>", NOTICE],
@@ -61,6 +70,8 @@ const UNSUPPORTED_SHEETS = [
     "white-space:pre",
   ].map((declarations) => `#a{${declarations}}`),
   "#a::before{content:counter(step)}",
+  "#a{counter-reset:step}#a::before{counter-increment:step;content:counter(step)}",
+  "#a{counter-reset:step}@media (min-width:1px){#a{counter-increment:step}}#a::before{content:counter(step)}",
   "#a::before{content:'\\f00d'}",
   "#a::first-letter{font-size:0}",
   "@media (max-width:600px){#a{display:none}}",

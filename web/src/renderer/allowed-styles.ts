@@ -99,7 +99,11 @@ export function isNeutral(name: string, value: string, element: Element, style: 
   if (name === "vertical-align") return !isInline || value === "baseline" || value === "middle";
   if (name === "float") return !element.textContent?.trim() || element.matches("figure");
   if (/^(?:top|right|bottom|left)$/.test(name)) return pixels === 0 || element.matches("sub, sup");
-  if (/^(?:min-|max-)?width$/.test(name)) return !isInline || /^(?:inline)?$/.test(style.display);
+  if (/^(?:min-|max-)?width$/.test(name)) {
+    // Google Docs gives a list's marker a least width, which box-gaps.ts keeps as a gap.
+    const isNarrowMarker = name === "min-width" && pixels <= MAX_GAP_PX && element.matches("li > :first-child");
+    return !isInline || isNarrowMarker || /^(?:inline)?$/.test(style.display);
+  }
   if (/^(?:letter|word)-spacing$/.test(name)) return Math.abs(pixels) <= 3;
   if (name === "text-indent") return Math.abs(pixels) <= MAX_INDENT_PX / 2;
   if (/^(?:margin|padding)-(?:top|bottom|block)/.test(name)) return !(pixels < -MAX_GAP_PX);

@@ -1,16 +1,22 @@
 // Reads the CSS that an HTML record declares for its elements. No sheet or `style` attribute is applied to the page.
 
 import { EM_SPACE } from "./characters.js";
+import { computeCounters, formatCounter } from "./counters.js";
 import { INLINE_SELECTOR } from "./inline-text.js";
 import { listFontNames, readStyleSheets, type StyleRule } from "./style-rules.js";
 import { isTextFont } from "./text-fonts.js";
 
 /** Limits the matches of all rules plus the characters that they generate. More would make the cascade slow. */
 const MAX_MATCH_COUNT = 200_000;
+/** Each element copies the counters in its scope, so more would be slow. Google Docs has 18 rules for each list. */
+const MAX_COUNTER_RULE_COUNT = 500;
+/** A few names and numbers, without a function or a keyword that refers to another element. */
+const COUNTER_LIST_PATTERN = /^(?!.*(?:inherit|revert))[-\w ]{1,100}$/;
 /** These pseudo-elements are not a part of a guide's text at rest. */
 const IGNORED_PSEUDO_ELEMENT_PATTERN = /^(?:selection|backdrop|placeholder|file-selector-button|-webkit-|-moz-)/;
-/** Captures the string or the attribute name of one part of a `content` value. */
-const CONTENT_PART_PATTERN = /("(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*')\s*|attr\(([-\w]+)\)\s*/g;
+/** Captures the string, the attribute name, or the counter and its style, of one part of a `content` value. */
+const CONTENT_PART_PATTERN =
+  /("(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*')\s*|attr\(([-\w]+)\)\s*|counter\(([-\w]+)(?:, ?([-\w]+))?\)\s*/g;
 /** The attributes of HTML that stand for a property. */
 const PRESENTATIONAL_ATTRIBUTES = [
   ["font", "face", "font-family"],
@@ -18,6 +24,11 @@ const PRESENTATIONAL_ATTRIBUTES = [
   ["body", "text", "color"],
   ["body, table, thead, tbody, tfoot, tr, td, th", "bgcolor", "background-color"],
 ] as const;
+/** Google Docs imports its fonts. Such a sheet has no other rule, and text-fonts.ts checks each font that is used. */
+const FONT_IMPORT_PATTERN =
+  /@import url\(["']?https:\/\/(?:themes\.googleusercontent\.com\/fonts|fonts\.googleapis\.com)\/css2?\?/gi;
+/** Word, LibreOffice and Google Docs write these classes without a rule. */
+const EXPORTED_CLASS_PATTERN = /^(?:doc-content|sd(?:foot|end)notesym|western|cjk|ctl|SpellE|GramE)$/;
 /** The classes that markdown.ts writes around text. */
 const OWN_CLASS_PATTERN =
   /^(?:callout-(?:title|note|tip|important|warning|caution)|footnote(?:s|-item|-ref|-backref))$/;
@@ -59,11 +70,17 @@ export function createStyleReader(root: Element): StyleReader {
     for (const element of elements) if (!matches.get(element)?.push(rule)) matches.set(element, [rule]);
   }
   const elementRules = matchesByPseudoElement.get("") ?? new Map<Element, StyleRule[]>();
+  const counters = readCounters(root, rules, elementRules, matchesByPseudoElement.get("before"));
   const generatedElements = new Set<Element>();
   // A marker precedes `::before`, so it is inserted after it.
   for (const name of [...matchesByPseudoElement.keys()].filter(Boolean).sort()) {
     for (const [element, matchedRules] of matchesByPseudoElement.get(name) ?? []) {
-      const text = computeGeneratedText(element, name, matchedRules);
+      const text = computeGeneratedText(
+        element,
+        name,
+        matchedRules,
+        name === "before" ? counters?.get(element) : undefined,
+      );
       if (text === undefined) unsupportedRules.set(element, `::${name}`);
       if (typeof text !== "string") continue;
       const span = Object.assign(root.ownerDocument.createElement("span"), { textContent: text });
@@ -94,6 +111,29 @@ export function createStyleReader(root: Element): StyleReader {
   };
 }
 
+/** Returns `undefined` if no rule shows a counter, or if the counters depend on the device or on a pseudo-element. */
+function readCounters(
+  root: Element,
+  rules: StyleRule[],
+  elementRules: Map<Element, StyleRule[]>,
+  beforeRules: Map<Element, StyleRule[]> | undefined,
+): Map<Element, Map<string, number>> | undefined {
+  const counterRules = rules.filter(({ style }) => style.counterReset || style.counterIncrement);
+  const isSupported =
+    rules.some(({ style }) => style.content.includes("counter(")) &&
+    counterRules.length <= MAX_COUNTER_RULE_COUNT &&
+    counterRules.every(
+      (rule) =>
+        !rule.isConditional &&
+        !rule.pseudoElement &&
+        COUNTER_LIST_PATTERN.test(`${rule.style.counterReset} ${rule.style.counterIncrement}`),
+    );
+  if (!isSupported || root.querySelector("[style*=counter i]")) return undefined;
+  const getStyle = (element: Element): CSSStyleDeclaration =>
+    computeCascade(elementRules.get(element) ?? [], "", element.getAttribute("style"));
+  return computeCounters(root, getStyle, (element) => beforeRules?.has(element) ?? false);
+}
+
 function computeCascade(rules: StyleRule[], defaultText = "", inlineText: string | null = ""): CSSStyleDeclaration {
   const { style } = document.createElement("span");
   const ruleText = rules.map((rule) => (rule.isConditional ? "" : rule.style.cssText)).join("");
@@ -121,7 +161,12 @@ function quoteFontNames(face: string): string {
 }
 
 /** Returns the text of the pseudo-element `name`, `null` if it draws nothing, or `undefined` if it is unsupported. */
-function computeGeneratedText(element: Element, name: string, rules: StyleRule[]): string | null | undefined {
+function computeGeneratedText(
+  element: Element,
+  name: string,
+  rules: StyleRule[],
+  counters: Map<string, number> | undefined,
+): string | null | undefined {
   if (!/^(?:before|after|marker)$/.test(name)) return undefined;
   if (element.matches(name === "marker" ? ":not(li)" : "img, br, head, head *")) return null;
   if (rules.some((rule) => rule.isConditional && rule.style.content)) return undefined;
@@ -129,9 +174,18 @@ function computeGeneratedText(element: Element, name: string, rules: StyleRule[]
   if (/^(?:none|normal|)$/.test(style.content) || style.display === "none") return null;
   const content = style.content.replace(/ \/ "[^"]*"$/, "");
   if (content.replace(CONTENT_PART_PATTERN, "") || !element.closest("body")) return undefined;
-  const text = content.replace(CONTENT_PART_PATTERN, (_, string?: string, attribute = "") =>
-    string === undefined ? (element.getAttribute(attribute) ?? "") : unescapeString(string.slice(1, -1)),
+  const parts = Array.from(
+    content.matchAll(CONTENT_PART_PATTERN),
+    ([, string, attribute, counter = "", counterStyle]) => {
+      if (string !== undefined) return unescapeString(string.slice(1, -1));
+      if (attribute !== undefined) return element.getAttribute(attribute) ?? "";
+      // The browser's own counter of list items is not computed.
+      const value = counter === "list-item" ? undefined : counters?.get(counter);
+      return value === undefined ? undefined : formatCounter(value, counterStyle);
+    },
   );
+  if (parts.includes(undefined)) return undefined;
+  const text = parts.join("");
   // An icon font draws the characters for private use.
   if (/\p{Co}/u.test(text)) return undefined;
   const onlyClearsFloats = [...style].every((property) => /^(?:content|display|clear|box-sizing)$/.test(property));
@@ -154,8 +208,15 @@ export function createAbsentStyleTest(root: Element): (element: Element) => bool
   const source = Array.from(root.querySelectorAll("style"), (sheet) => sheet.textContent).join("\n");
   if (/\[class\]\s*\{/.test(source)) return () => false;
   const classNames = new Set(Array.from(source.matchAll(/\.([-\w\u0080-\uffff]+)/g), ([, name]) => name));
-  const refersToSheet = /@import/i.test(source) || root.querySelector("link[rel~=stylesheet i]") !== null;
+  const refersToSheet =
+    /@import/i.test(source.replace(FONT_IMPORT_PATTERN, "")) || root.querySelector("link[rel~=stylesheet i]") !== null;
   return (element) =>
     (refersToSheet && element.matches("body")) ||
-    [...element.classList].some((name) => !classNames.has(name) && !OWN_CLASS_PATTERN.test(name));
+    [...element.classList].some(
+      (name) => !classNames.has(name) && !OWN_CLASS_PATTERN.test(name) && !isExportedClass(name, element),
+    );
+}
+
+function isExportedClass(name: string, element: Element): boolean {
+  return EXPORTED_CLASS_PATTERN.test(name) || (name === "start" && element.matches("[class*=lst-kix_]"));
 }
