@@ -44,13 +44,15 @@ async function bundleFile(entryPoint: string, options: BuildOptions = {}): Promi
   return outputFiles[0]?.text ?? "";
 }
 
-/** The page loads the package's build of the renderer as a module of its own, and has its own build of the worker. */
-function createPagePlugin(rendererName: string, workerSource: string): Plugin {
+/** The page loads the package's build of the renderer as a module of its own, and takes its worker from index.html. */
+function createPagePlugin(rendererName: string): Plugin {
   return {
     name: "page",
     setup({ onResolve, onLoad }) {
       onResolve({ filter: /\/renderer\/index\.js$/ }, () => ({ path: `./${rendererName}`, external: true }));
-      onLoad({ filter: /browser-worker-source\.js$/ }, () => ({ contents: workerSource, loader: "text" }));
+      onLoad({ filter: /browser-worker-source\.js$/ }, () => ({
+        contents: 'export default document.getElementById("worker-source").text',
+      }));
     },
   };
 }
@@ -58,6 +60,11 @@ function createPagePlugin(rendererName: string, workerSource: string): Plugin {
 /** `assetNames` maps the plain names in index.html to those of the files. */
 async function buildHtml(assetNames: Map<string, string>): Promise<string> {
   const [script, style] = [await bundleFile("page/inline.ts"), await bundleFile("page/style.css")];
+  const workerSource = await bundleWorker("src/workers/browser-main.ts", {
+    format: "iife",
+    plugins: [SPLIT_MODULE_PLUGIN],
+  });
+  if (/<\/script|<!--/i.test(workerSource)) throw new Error("the worker's source cannot be the text of an element");
   const formatHash = (source: string): string => `sha256-${createHash("sha256").update(source).digest("base64")}`;
   return (await readFile("page/index.html", "utf8"))
     .replace(/\s*<!--.*?-->/gs, "")
@@ -70,18 +77,14 @@ async function buildHtml(assetNames: Map<string, string>): Promise<string> {
     .replace("%INLINE_SCRIPT_HASH%", formatHash(script))
     .replace("%INLINE_STYLE_HASH%", formatHash(style))
     .replace("<style data-inline>", () => `<style>${style}`)
-    .replace("<script data-inline>", () => `<script>${script}`);
+    .replace("<script data-inline>", () => `<script>${script}`)
+    .replace('id="worker-source">', (tag) => tag + workerSource);
 }
 
 await mkdir(OUTPUT_DIRECTORY, { recursive: true });
 const scriptOptions: BuildOptions = {
   format: "esm",
-  plugins: [
-    createPagePlugin(
-      await writeAsset("renderer.js", await readFile("lib/renderer.js")),
-      await bundleWorker("src/workers/browser-main.ts", { format: "iife", plugins: [SPLIT_MODULE_PLUGIN] }),
-    ),
-  ],
+  plugins: [createPagePlugin(await writeAsset("renderer.js", await readFile("lib/renderer.js")))],
 };
 await writeCompressedFiles("icon.svg", await readFile("page/icon.svg"));
 const assetNames = new Map<string, string>();

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
-use std::{fs, future};
+use std::{fs, future, iter};
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
@@ -33,6 +33,8 @@ const HASHED_FILE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 
 /// This much of the compressed index names the files that load first. With the headers, it fits in one packet.
 const INDEX_FIRST_CHUNK_BYTES: usize = 900;
+/// The form can then be drawn while the workers' source, at the end of the index, is still arriving.
+const INDEX_CHUNK_BYTES: usize = 6 << 10;
 const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
 /// The headers of every file of the page. The rest of the policy is in the page's `meta` element, where browsers ignore
@@ -105,14 +107,14 @@ pub(crate) fn add_parts_header(page: Router, views: Arc<Views>) -> Router {
     }))
 }
 
-/// A browser can read no byte of a TLS record until all of it has arrived, and the whole index would be one record.
-fn send_first_chunk_separately(mut content: Bytes) -> Body {
-    let first_chunk = content.split_to(content.len().min(INDEX_FIRST_CHUNK_BYTES));
-    let remainder = async {
+/// A browser can read no byte of a TLS record until all of it has arrived. Each chunk here is written as its own record.
+fn stream_in_small_records(mut content: Bytes) -> Body {
+    let sizes = iter::once(INDEX_FIRST_CHUNK_BYTES).chain(iter::repeat(INDEX_CHUNK_BYTES));
+    let chunks = sizes.map_while(move |size| (!content.is_empty()).then(|| content.split_to(size.min(content.len()))));
+    Body::from_stream(stream::iter(chunks).then(|chunk| async {
         tokio::task::yield_now().await;
-        content
-    };
-    Body::from_stream(stream::once(future::ready(first_chunk)).chain(stream::once(remainder)).map(Ok::<_, Infallible>))
+        Ok::<_, Infallible>(chunk)
+    }))
 }
 
 impl PageFile {
@@ -142,7 +144,7 @@ impl PageFile {
             .any(|tag| tag.trim_start_matches("W/") == headers[header::ETAG]);
         let mut response = Response::new(match (is_unchanged, self.is_index) {
             (true, _) => Body::empty(),
-            (false, true) => send_first_chunk_separately(content.clone()),
+            (false, true) => stream_in_small_records(content.clone()),
             (false, false) => content.clone().into(),
         });
         *response.status_mut() = if is_unchanged { StatusCode::NOT_MODIFIED } else { StatusCode::OK };

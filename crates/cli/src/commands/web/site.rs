@@ -129,7 +129,7 @@ impl Site {
             }
         }
         let index_path = output_directory.join(INDEX_FILE);
-        // Compressed, the page fits in a new connection's first congestion window.
+        // Compressed, the page's form fits in a new connection's first congestion window.
         let mut encoder = GzEncoder::new(fs::File::create(index_path.with_added_extension("gz"))?, Compression::best());
         encoder.write_all(self.index_html.as_bytes())?;
         encoder.finish()?;
