@@ -22,7 +22,7 @@ describe("the command line", () => {
 
   after(() => cluster?.destroy());
 
-  test("web export writes the site once, with its policy and without local paths", async () => {
+  test("web export writes the site with its policy and without local paths, but not among other files", async () => {
     await runExport(cluster.configFile, "dist/site");
     const output = join(cluster.temporaryDirectory, "site");
     assert.deepEqual(await readdir(output), [...(await readdir("dist/site")), "index.html.gz"].sort());
@@ -30,6 +30,7 @@ describe("the command line", () => {
     assert.match(html, /default-src 'none';.* connect-src 'self'( http:\/\/127\.0\.0\.1:\d+\/){7};/);
     assert.match(html, /<title>&lt;Q&amp;A&gt;<\/title>/);
     assert.doesNotMatch(html, /floor_file|%[A-Z_]+%/);
+    await writeFile(join(output, "notes.txt"), "");
     await assert.rejects(runExport(cluster.configFile, "dist/site"), { code: 2, stderr: /is not empty/ });
   });
 
