@@ -15,6 +15,7 @@ from topology import PUBLISHER_PORT
 # Indices among the numbers of a CPU's line in /proc/stat.
 STATE_INDICES = {"host": (0, 1, 2, 5, 6), "kernel": (2, 5, 6), "disk": (4,), "stolen": (7,)}
 CONNECT_TIMEOUT_SECONDS = 0.5
+NODE_LABELS = {"relay": ("role",), "scan": ("role", "operator")}
 COUNTER_PATTERN = r"^tpir_(\w+)_(?:total|bucket)\{(.*)\} (\d+)$"
 
 
@@ -54,10 +55,9 @@ def read_counters(host: Host) -> Counter[str]:
     """Returns the counters and histogram buckets of the host's relay or scan servers, without the labels that name the node."""
     counters: Counter[str] = Counter()
     for node in host.nodes:
-        page = fetch_monitoring_page(node, "/metrics") if node.role in ("relay", "scan") else None
+        page = fetch_monitoring_page(node, "/metrics") if node.role in NODE_LABELS else None
         for name, labels, value in re.findall(COUNTER_PATTERN, page or "", re.MULTILINE):
-            values = [
-                value for label, value in re.findall(r'(\w+)="(.*?)"', labels) if label not in ("role", "operator")
-            ]
+            pairs = re.findall(r'(\w+)="(.*?)"', labels)
+            values = [value for label, value in pairs if label not in NODE_LABELS[node.role]]
             counters[":".join([node.role, name, *values])] += int(value)
     return counters

@@ -263,6 +263,7 @@ impl Forwarding<'_> {
 
     fn add_answer(&mut self, index: usize, nonce: PadNonce, padded_answers: &[u8], latency: Duration, now: Instant) {
         (self.members[index].nonce, self.members[index].resend_at) = (Some(nonce), None);
+        self.relay.metrics.answer_durations[self.query.members[index].0.index()].observe(latency.as_secs_f64());
         if self.sum.is_empty() {
             self.sum = padded_answers.to_vec();
         } else {

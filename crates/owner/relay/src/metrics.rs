@@ -4,7 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
-use tpir_pir::{OperatorId, OperatorSet};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet};
 use tpir_server_runtime::Node;
 
 const DURATION_BUCKETS_SECONDS: [f64; 10] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.5, 1.0, 2.5];
@@ -15,6 +15,8 @@ pub(crate) struct Metrics {
     samples: Family<[(&'static str, &'static str); 1], Counter>,
     suspects: Family<[(&'static str, u8); 1], Gauge>,
     pub query_duration: Histogram,
+    /// In order of operator id.
+    pub answer_durations: [Histogram; OPERATOR_COUNT],
     pub resends: Counter,
     pub usable_operators: Gauge,
     pub version: Gauge,
@@ -22,7 +24,15 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub fn register(node: &Node) -> Self {
+        let answer_durations: Family<[(&'static str, u8); 1], Histogram> = node.register_metric(
+            "relay_answer_duration_seconds",
+            "Time from first sending a sealed query to an operator to its answer, with any resend",
+            Family::new_with_constructor(|| Histogram::new(DURATION_BUCKETS_SECONDS)),
+        );
         Self {
+            answer_durations: std::array::from_fn(|index| {
+                answer_durations.get_or_create(&[("operator", index as u8 + 1)]).clone()
+            }),
             queries: node.register_metric(
                 "relay_queries",
                 "Readers' queries by outcome: answered, overloaded or failed",
