@@ -90,10 +90,21 @@ pub struct View {
     pub announcements: [Option<Announcement>; OPERATOR_COUNT],
     /// The operators from which a reader should draw its quorum.
     pub preferred_operators: OperatorSet,
+    /// In order of id. The busier an operator is than the others, the higher its penalty. See [`draw_operator_ranks`].
+    pub operator_penalties: [u8; OPERATOR_COUNT],
     pub operator_load: OperatorLoad,
     /// The versions that five operators claim to serve. A reader should try the first one first.
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CANDIDATE_COUNT>")]
     pub candidates: Vec<Candidate>,
+}
+
+/// Returns a random rank for each operator. Among equally usable ones, a reader chooses those with the lowest ranks. A penalty
+/// of `p` raises an operator's chance of being left out by about `p` / 256.
+pub fn draw_operator_ranks(
+    penalties: [u8; OPERATOR_COUNT],
+    mut draw_random: impl FnMut() -> u32,
+) -> [u32; OPERATOR_COUNT] {
+    penalties.map(|penalty| (u32::from(penalty) << 16) + (draw_random() >> 8))
 }
 
 /// The recent load of the operators, as the relay measures it.

@@ -12,6 +12,7 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
 use tpir_protocol::relay_link::HEARTBEAT_INTERVAL;
 use tpir_server_runtime::{GateFraction, LoadController};
 
+use crate::operator_balance::{Backlogs, OperatorBalance};
 use crate::operators::Operators;
 
 /// An operator counts as overloaded from this backlog, at which its own controller starts to shed direct lookups.
@@ -19,25 +20,25 @@ const OVERLOAD_PERCENT: u8 = 60;
 /// Outlasts the backlog after a failover, or after a pause of a host. The operators' credit bounds the queues meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
-/// Each operator's backlog, in order of id. `None` for one that is down.
-type Backlogs = [Option<u8>; OPERATOR_COUNT];
-
 pub(crate) struct Admission {
     operators: Arc<Operators>,
     controller: Arc<Mutex<LoadController>>,
     backlog_percent: AtomicU8,
+    pub balance: Mutex<OperatorBalance>,
 }
 
 impl Admission {
     pub fn new(operators: Arc<Operators>, controller: Arc<Mutex<LoadController>>) -> Arc<Self> {
         controller.lock().set_grace_period(GRACE_PERIOD);
-        Arc::new(Self { operators, controller, backlog_percent: 0.into() })
+        Arc::new(Self { operators, controller, backlog_percent: 0.into(), balance: Mutex::default() })
     }
 
     /// Never returns.
     pub async fn monitor_backlog(self: Arc<Self>) {
         loop {
-            self.backlog_percent.store(compute_quorum_backlog(self.list_backlogs()), Relaxed);
+            let backlogs = self.list_backlogs();
+            self.backlog_percent.store(compute_quorum_backlog(backlogs), Relaxed);
+            self.balance.lock().record_backlogs(backlogs);
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
     }

@@ -11,6 +11,7 @@ mod forwarding;
 mod latency;
 mod link;
 mod metrics;
+mod operator_balance;
 mod operators;
 mod page;
 mod query_limits;

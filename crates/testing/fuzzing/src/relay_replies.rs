@@ -85,6 +85,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         keys_part,
         announcements: std::array::from_fn(|index| Some(OPERATORS.announced_keys[index].announcement.clone())),
         preferred_operators: OperatorSet::ALL,
+        operator_penalties: Default::default(),
         operator_load: OperatorLoad::Light,
         candidates: vec![Candidate { manifest, operators: OperatorSet::ALL, metadata }],
     };

@@ -155,6 +155,7 @@ impl ViewPublisher {
             keys_part: parts.insert_part(encode(&key_list).into(), now),
             announcements: announced_keys.map(|announced| Some(announced?.announcement)),
             preferred_operators: claims.recommend_operators(),
+            operator_penalties: self.admission.balance.lock().compute_penalties(),
             operator_load: self.load_advice.update_advice(backlog_percent, quorum_delay, is_shedding, now),
         };
         parts.evict_unused_parts(now);

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
-use tpir_protocol::relay::{MAX_CANDIDATE_COUNT, View};
+use tpir_protocol::relay::{MAX_CANDIDATE_COUNT, View, draw_operator_ranks};
 use tpir_sealing::VerifiedKey;
 
 use super::attempt::AttemptFailure;
@@ -80,20 +79,19 @@ impl Retries {
         offer: &Offer,
         rng: &mut StdRng,
     ) -> Option<Vec<(OperatorId, Arc<VerifiedKey>)>> {
-        let mut operators = Vec::from_iter(OperatorId::all());
-        operators.shuffle(rng);
+        let ranks = draw_operator_ranks(view.operator_penalties, || rng.random());
         let (supporters, working) = (offer.list_operators(), OperatorSet::ALL - self.failed_operators);
         let tiers = [supporters & working & view.preferred_operators, supporters & working, working, OperatorSet::ALL];
         let member_count = if self.needs_full_query() { OPERATOR_COUNT } else { QUORUM_SIZE };
         let (mut keys, mut visited): ([Option<Arc<VerifiedKey>>; OPERATOR_COUNT], OperatorSet) = Default::default();
         for tier in tiers {
-            for &operator in operators.iter().filter(|&&operator| (tier - visited).contains(operator)) {
+            while let Some(operator) = (tier - visited).iter().min_by_key(|operator| ranks[operator.index()]) {
+                visited |= OperatorSet::from_iter([operator]);
                 // Only the members' announcements are verified, since each takes two signature checks.
                 if keys.iter().flatten().count() < member_count {
                     keys[operator.index()] = session.find_sealing_key(view, keys_part, operator);
                 }
             }
-            visited |= tier;
         }
         let members = Vec::from_iter(OperatorId::all().zip(keys).filter_map(|(operator, key)| Some((operator, key?))));
         (members.len() >= QUORUM_SIZE).then_some(members)

@@ -37,6 +37,18 @@ fn a_new_native_client_needs_two_requests_and_each_later_lookup_one() {
 }
 
 #[test]
+fn an_operator_is_left_out_the_more_often_the_higher_its_penalty_is() {
+    let model = Model { operator_penalties: [255, 80, 0, 0, 0, 0, 0], ..Model::new() };
+    let (mut client, mut counts) = (TestClient::with_honest_relays(&model, false), [0; 7]);
+    (0..200).for_each(|index| _ = client.run_lookup(&generate_key(index)).unwrap());
+    client.list_queries().iter().flat_map(|query| &query.members).for_each(|(id, _)| counts[id.index()] += 1);
+    assert!(
+        counts[0] < 5 && (80..140).contains(&counts[1]) && counts[2..].iter().all(|&count| count > 150),
+        "{counts:?}"
+    );
+}
+
+#[test]
 fn a_browser_names_the_parts_and_takes_them_with_the_view_if_a_relay_lacks_one() {
     let (model, complete_view) = (Model::new(), get_complete_view_path(MatrixId::Records));
     for (has_parts, expected) in

@@ -55,6 +55,7 @@ pub struct Model {
     /// Applied to each operator's announcement before the relay shows it.
     pub modify_key: Rc<dyn Fn(OperatorId, AnnouncedKey) -> Option<AnnouncedKey>>,
     pub operator_load: OperatorLoad,
+    pub operator_penalties: [u8; OPERATOR_COUNT],
     pub parts: HashMap<String, Bytes>,
 }
 
@@ -83,6 +84,7 @@ impl Model {
             candidate_ages: vec![Duration::ZERO],
             modify_key: Rc::new(|_, key| Some(key)),
             operator_load: OperatorLoad::Light,
+            operator_penalties: [0; OPERATOR_COUNT],
             parts: HashMap::new(),
         }
     }
@@ -170,6 +172,7 @@ impl Model {
             announcements: std::array::from_fn(|index| Some(announced[index].clone()?.announcement)),
             preferred_operators: OperatorSet::ALL,
             operator_load: self.operator_load,
+            operator_penalties: self.operator_penalties,
             candidates,
         };
         encode(&ViewReply { view, parts })
