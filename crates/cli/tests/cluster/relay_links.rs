@@ -257,10 +257,8 @@ fn two_operators_that_leave_full_queries_unanswered_do_not_fill_the_relays_memor
     cluster.assert_lookup_succeeds();
 }
 
-/// The relay gets no quorum query that it could imitate.
-#[test]
-fn full_queries_make_a_relay_find_two_operators_that_lie_in_every_answer() {
-    let cluster = ProxiedCluster::start(&[1]);
+/// Makes operators 2 and 5 lie in full queries until the relay suspects them. It gets no quorum query that it could imitate.
+fn expose_liars(cluster: &ProxiedCluster) {
     let (encoder, relay) = (cluster.create_query_encoder(), cluster.fixture.find_process("relay-0"));
     let faults = InjectedFaults { corrupt_operators: create_set(&[2, 5]), corrupt_share: 1.0, ..Default::default() };
     let is_suspected =
@@ -271,6 +269,25 @@ fn full_queries_make_a_relay_find_two_operators_that_lie_in_every_answer() {
         _ = cluster.runtime.block_on(async { cluster.create_http_client().send(request).await });
         OperatorSet::ALL.filter(is_suspected) == faults.corrupt_operators
     });
+}
+
+#[test]
+fn full_queries_make_a_relay_find_two_liars_and_it_prefers_a_draining_operator_to_them() {
+    let cluster = ProxiedCluster::start(&[1]);
+    expose_liars(&cluster);
+    // The penalty for the backlog shows that the relay has received these faults.
+    cluster.set_faults(&[1], Faults { is_draining: true, backlog_percent: Some(50), ..Faults::default() });
+    cluster.wait_for_view("the relay recommends exactly the honest operators", |view| {
+        view.operator_penalties[0] == u8::MAX && view.preferred_operators == create_set(&[1, 3, 4, 6, 7])
+    });
+}
+
+#[test]
+fn readers_succeed_with_two_former_liars_while_two_other_operators_answer_nothing() {
+    let cluster = ProxiedCluster::start(&[1, 7]);
+    expose_liars(&cluster);
+    cluster.set_faults(&[1, 7], Faults { query_handling: QueryHandling::Drop, ..Faults::default() });
+    (0..3).for_each(|_| cluster.assert_lookup_succeeds());
 }
 
 #[test]

@@ -27,6 +27,9 @@ const MAX_TRANSMISSION_COUNT: usize = 4;
 /// least the margin longer. Two liars cannot make the third answer earlier than every honest one.
 const LATE_FACTOR: u32 = 4;
 const MIN_LATE_MARGIN: Duration = Duration::from_millis(300);
+/// A quorum with an operator that has failed an audit probably leads to a full query, which adds to the load that makes a member
+/// late. Such a quorum counts only once a query has waited this long, since the operator may have recovered.
+const SUSPECT_QUORUM_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct CombinedAnswer {
     /// In the order of the query's members.
@@ -52,6 +55,7 @@ struct Forwarding<'a> {
     sum: Vec<u8>,
     /// The time after which the members without an answer have failed, if another quorum exists.
     late_at: Option<Instant>,
+    received_at: Instant,
 }
 
 #[derive(Default)]
@@ -105,7 +109,17 @@ pub(crate) async fn forward_query(
 ) -> Result<CombinedAnswer, ForwardingFailure> {
     let (events, mut received_events) = mpsc::unbounded_channel();
     let members = Vec::from_iter(query.members.iter().map(|_| Member::default()));
-    let mut forwarding = Forwarding { relay, query, client, faults, events, members, sum: Vec::new(), late_at: None };
+    let mut forwarding = Forwarding {
+        relay,
+        query,
+        client,
+        faults,
+        events,
+        members,
+        sum: Vec::new(),
+        late_at: None,
+        received_at: Instant::now(),
+    };
     let links = forwarding.wait_for_first_replicas().await?;
     let started_at = Instant::now();
     for (index, link) in links.into_iter().enumerate() {
@@ -306,7 +320,11 @@ impl Forwarding<'_> {
 
     /// Returns whether the reader can do without `operators`, if need be at an older version. Otherwise it is better to wait for them.
     fn has_other_quorum(&self, operators: OperatorSet) -> bool {
-        (self.relay.views.get_current().responsive_operators - operators).len() >= QUORUM_SIZE
+        let (now, mut others) = (Instant::now(), self.relay.views.get_current().responsive_operators - operators);
+        if now < self.received_at + SUSPECT_QUORUM_DELAY {
+            others = others - self.relay.operators.list_suspects(now);
+        }
+        others.len() >= QUORUM_SIZE
     }
 }
 

@@ -158,7 +158,7 @@ impl Operator {
                 }
                 return None;
             }
-            let is_undesirable = state.status.is_draining || state.is_avoided(now);
+            let is_undesirable = state.is_undesirable(now);
             let is_lagging = newest_version < context.version;
             Some(((state.is_silent(), is_lagging, rank, is_undesirable), state.describe_load(context.matrix), link))
         });
@@ -177,7 +177,7 @@ impl Operator {
         let backlogs = serving.map(|state| {
             let backlog_percent =
                 state.estimate_backlog_percent(now).max(if state.has_credit(1, None) { 0 } else { 100 });
-            (state.status.is_draining || state.is_avoided(now), backlog_percent)
+            (state.is_undesirable(now), backlog_percent)
         });
         backlogs.min().map(|(_, backlog_percent)| backlog_percent)
     }

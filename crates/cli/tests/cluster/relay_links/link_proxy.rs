@@ -29,6 +29,8 @@ pub struct Faults {
     pub query_handling: QueryHandling,
     /// Replaces the range in each status.
     pub range: Option<ServedRange>,
+    /// Is set in each status.
+    pub is_draining: bool,
     /// Replaces the credit in each heartbeat.
     pub credit: Option<u32>,
     /// Replaces the backlog in each heartbeat.
@@ -118,7 +120,11 @@ impl LinkProxy {
                 })?,
                 reply => send_reply(&reply)?,
             }
-            let status = ReplicaStatus { range: faults.range.or(true_status.range.clone()), ..true_status.clone() };
+            let status = ReplicaStatus {
+                range: faults.range.or(true_status.range.clone()),
+                is_draining: faults.is_draining || true_status.is_draining,
+                ..true_status.clone()
+            };
             if status != sent_status {
                 sent_status = status.clone();
                 send_reply(&LinkReply::Status(status))?;

@@ -306,11 +306,11 @@ mod tests {
         let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(0)));
         let (requests, now) = (mpsc::channel(1).0, Instant::now());
         link.open_link(&requests);
-        assert!(!link.lock_state().unwrap().is_avoided(now));
+        assert!(!link.lock_state().unwrap().avoidance.is_active(now));
         link.avoid_replica(now);
         link.close_link();
         link.open_link(&requests);
-        assert!(link.lock_state().unwrap().is_avoided(now));
+        assert!(link.lock_state().unwrap().avoidance.is_active(now));
     }
 
     #[test]

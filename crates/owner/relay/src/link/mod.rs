@@ -214,8 +214,9 @@ impl LinkState {
         self.missed_heartbeat_count.max(unconfirmed_count).saturating_sub(MAX_MISSED_HEARTBEAT_COUNT)
     }
 
-    pub fn is_avoided(&self, now: Instant) -> bool {
-        self.avoidance.is_active(now)
+    /// Returns whether the replica is draining, is avoided, or grants no credit at all.
+    pub fn is_undesirable(&self, now: Instant) -> bool {
+        self.status.is_draining || self.avoidance.is_active(now) || self.credit == 0
     }
 
     /// `client` gets more credit only while it holds no more than would stay free. One client can thus take about half,

@@ -22,7 +22,7 @@ pub(super) struct Claim {
     pub newest: SignedManifest,
     versions: RangeInclusive<u64>,
     is_silent: bool,
-    /// The replica is draining or avoided, or its operator has failed an audit.
+    has_failed_audit: bool,
     is_undesirable: bool,
     is_feed_stalled: bool,
     suspects: OperatorSet,
@@ -40,7 +40,8 @@ impl Claims {
                 versions: state.list_versions()?,
                 newest: newest?,
                 is_silent: state.is_silent(),
-                is_undesirable: state.status.is_draining || state.is_avoided(now) || suspects.contains(id),
+                has_failed_audit: suspects.contains(id),
+                is_undesirable: state.is_undesirable(now),
                 is_feed_stalled,
                 suspects: state.status.suspects,
             })
@@ -68,7 +69,7 @@ impl Claims {
 
     /// Returns the operators that readers should ask first.
     pub fn list_preferred(&self) -> OperatorSet {
-        OperatorSet::ALL.filter(|id| self.list_faults(id) == [false; 3])
+        OperatorSet::ALL.filter(|id| self.list_faults(id) == [false; 4])
     }
 
     /// Returns the preferred operators, and as many of the least faulty others as a quorum needs.
@@ -78,11 +79,12 @@ impl Claims {
         self.list_responsive().filter(|id| self.list_faults(id) <= faults[QUORUM_SIZE - 1])
     }
 
-    /// Returns whether `operator` is down or silent, a suspect, or undesirable: the gravest first. A suspect must be named by
-    /// three operators, so by an honest one.
-    fn list_faults(&self, operator: OperatorId) -> [bool; 3] {
+    /// Returns whether `operator` is down or silent, is a suspect, has failed an audit, or is undesirable: the gravest first.
+    /// A suspect must be named by three operators, so by an honest one.
+    fn list_faults(&self, operator: OperatorId) -> [bool; 4] {
         let is_suspect = self.list_operators(|claim| claim.suspects.contains(operator)).len() > MAX_FAULT_COUNT;
-        self.get_claim(operator).map_or([true; 3], |claim| [claim.is_silent, is_suspect, claim.is_undesirable])
+        self.get_claim(operator)
+            .map_or([true; 4], |claim| [claim.is_silent, is_suspect, claim.has_failed_audit, claim.is_undesirable])
     }
 
     /// Returns the rank of `version` among the candidates; higher is better. An operator whose feed has stalled does not
