@@ -145,6 +145,14 @@ SCENARIOS = {
     "surge": Scenario(
         "From idle to three times the peak, then the peak", 15, targets.check_surge, get_rate_factor=get_surge_factor
     ),
+    "surge-third": Scenario(
+        "The same on a third of the replicas and relays, whose peak --rate gives",
+        15,
+        targets.check_surge,
+        plan_third_of_replicas,
+        get_surge_factor,
+        relay_share=1 / 3,
+    ),
     "relays-dead": Scenario(
         "Every relay is killed", 15, targets.check_fallback, plan_outage(lambda topology: topology.list_nodes("relay"))
     ),

@@ -153,7 +153,7 @@ impl Forwarding<'_> {
                 Err(failure)
                     if failure.is_overloaded
                         && now.into_std() < admission.compute_credit_deadline(arrived_at)
-                        && admission.lacks_quorum(failure.operators)
+                        && (admission.lacks_quorum(failure.operators) || !self.has_other_quorum(failure.operators))
                         && !admission.is_shedding(now.into_std()) =>
                 {
                     sleep(HEARTBEAT_INTERVAL).await
