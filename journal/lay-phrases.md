@@ -4,6 +4,9 @@
 
 With the starter rules, a fitting guide was in the first five for 190 of 300 independent everyday and emergency phrases. The target is 90%.
 
+A second set of 300 was written afterwards by another instance of the same model, which saw neither rules nor phrases. It was scored once: 228 without the
+lay phrases and 295 with them. It is easier than the first set, which was not kept, and 70 of its phrases occur in the starter file.
+
 ## Method
 
 I (a model) wrote and labelled four sets of phrases, which are `tests/data/everyday.jsonl` in that order: A (206), B (143, deliberately indirect), C (90) and D (65).
