@@ -10,7 +10,7 @@ import unittest
 from collections import Counter
 from pathlib import Path
 
-from histograms import Tally, reduce_history
+from histograms import Tally, reduce_history, summarize_phases
 from report import print_run
 from results import HostResult, RunParameters, RunResult
 from topology import OPERATOR_IDS, Topology, load_size
@@ -114,3 +114,17 @@ class VerdictTest(unittest.TestCase):
         run = create_run("steady")
         run.hosts[4].entries["end"].clear()
         self.assertEqual(get_verdict(run), "invalid")
+
+    def test_phases_cover_the_relayed_answers_of_the_given_seconds(self):
+        def create_lookup(second, outcome):
+            scheduled_us = second * 10**6
+            queries = {"start_us": scheduled_us + 3000, "end_us": scheduled_us + 7000}
+            times = {"scheduled_us": scheduled_us, "started_us": scheduled_us + 1000}
+            return {**times, "finished_us": scheduled_us + 15_000, "relayed_queries": queries, "outcome": {outcome: {}}}
+
+        lookups = [create_lookup(*case) for case in [(0, "answered"), (1, "answered"), (1, "refused"), (2, "answered")]]
+        with tempfile.NamedTemporaryFile("w") as history:
+            history.writelines(json.dumps({"lookup": lookup}) + "\n" for lookup in lookups)
+            history.flush()
+            totals = summarize_phases(Path(history.name), range(1, 3))
+        self.assertEqual(totals, {15: [2, 2000, 4000, 8000, 16_000]})
