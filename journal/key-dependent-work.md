@@ -76,3 +76,20 @@ the value's size.
 In Node.js, three alternated runs on two cores of the same host took the median lookup from 10 or 11 ms to 30 or 31, and
 the median search from 119 to 140 ms, for a short and a long term alike (one old run of the short term had 68). On one core
 beside four spinning processes, no lookup of 120, no short search of 24 and one long search of 24 was refused.
+
+## A thread remembers its work
+
+On a contended core, the time from the last reply to the close of `tpir search` depended on the term (K67). The lookups were chosen on a thread
+of tokio's blocking pool, and the same thread later stored the floor, for which the close waits. The scheduler delays a thread by the CPU time that it has
+recently used, so a long term delayed that write. A name resolution, or the yield that extends the next deadline, could be delayed likewise.
+
+Work under a deadline now runs on a thread that ends with it. The figures are from release builds, with the client and three spinning processes on one core of
+a busy host, and terms in random order. They include 40 ms that a proxy added.
+
+| Build | Searches for each term | Median ms: `zzqx`; a 1 KB term | Kruskal-Wallis p |
+|---|---|---|---|
+| The pool's thread | 200 | 41.7; 43.2 | 0.0000015 |
+| A new thread | 250 | 41.8; 41.8 | 0.88 |
+
+A pool of its own for this work would still carry one term into the next deadline. Closing before the floor is stored would have fixed only the command line.
+The last step under `accepts_late_results` stays on the pool, since it has no deadline. `tpir get` does no key-dependent work before its close.

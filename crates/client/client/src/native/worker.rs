@@ -21,7 +21,8 @@ pub(super) fn extend_timeout(timeout: Duration, stall_duration: Duration) -> Dur
     timeout + stall_duration.mul_f64(timeout.div_duration_f64(MIN_RUN_DURATION)).min(MAX_STALL_ALLOWANCE)
 }
 
-/// Runs `prepare`, which must not depend on a key, and then `work` on the blocking pool. Returns `None` if `work` is late.
+/// Runs `prepare`, which must not depend on a key, and then `work` on a new thread. Returns `None` if `work` is late, or
+/// if no thread can start.
 ///
 /// It returns after `timeout`, however long `work` takes. The wait grows only with what precedes `work`: a slow start,
 /// and competition for the core. The end of `work` wakes no task, so nothing on the caller's thread depends on it.
@@ -31,7 +32,7 @@ pub(super) async fn run_before_deadline<P, T: Send + 'static>(
     work: impl FnOnce(P) -> T + Send + 'static,
 ) -> Option<T> {
     let (start_sender, mut start_receiver) = oneshot::channel();
-    let task = spawn_blocking(move || {
+    let task = spawn_on_new_thread(move || {
         let prepared = prepare();
         // On a contended core this takes as long as a preemption would, and `work` then has a new time slice.
         let yielded_at = Instant::now();
@@ -50,7 +51,19 @@ pub(super) async fn run_before_deadline<P, T: Send + 'static>(
         }
     };
     sleep(timeout - check_interval + PREEMPTION_COUNT * preemption_duration.min(MAX_PREEMPTION_DURATION)).await;
-    if task.is_finished() { Some(join_task(task).await) } else { None }
+    if task.is_finished() { join_task(task).await } else { None }
+}
+
+/// Runs `job` on a thread that ends with it. The output is `None` if that thread cannot start.
+///
+/// A scheduler delays a thread by the CPU time that it has recently used. A reused thread would thus carry the duration
+/// of `job` into a floor update, a name resolution or the next deadline, for which requests and closes wait. The thread
+/// of the blocking pool only sleeps meanwhile, and limits the number of new threads.
+fn spawn_on_new_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> JoinHandle<Option<T>> {
+    spawn_blocking(move || {
+        let worker = thread::Builder::new().name("tpir-decoder".into()).spawn(job).ok()?;
+        Some(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    })
 }
 
 /// Runs `work` on the blocking pool, and returns its output after `min_duration` or, if it is late, when it ends.
@@ -90,6 +103,18 @@ mod tests {
             assert_eq!(run_before_deadline(timeout, || 1, |value| value + 1).await, Some(2));
             assert_eq!(started_at.elapsed(), timeout);
         }
+    }
+
+    #[test]
+    fn a_thread_that_has_done_key_dependent_work_does_nothing_else() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(1).enable_time().start_paused(true).build().unwrap().block_on(async {
+            let get_thread_id = || thread::current().id();
+            let run_work = || run_before_deadline(TIMEOUT, get_thread_id, move |_| get_thread_id());
+            let thread_ids = [run_work().await, run_work().await, spawn_blocking(get_thread_id).await.ok()];
+            let thread_ids = std::collections::HashSet::<_>::from_iter(thread_ids.map(Option::unwrap));
+            assert_eq!(thread_ids.len(), 3);
+        });
     }
 
     #[tokio::test(start_paused = true)]
