@@ -119,6 +119,20 @@ The leader still uses more CPU time than 0.3.1. On few cores a trial exceeds 1 s
 edits get a version each instead of waiting together. Zstandard has about half of a trial. Level 9 would be four times as fast
 and 5% larger (`compression.md`), in rows that every search scans; I did not build that.
 
+## On four busy cores
+
+A release build of commit 86e8180b ran the same import three times, with all 19 processes on four cores. They were never idle: other work had a quarter of them,
+0.3% was stolen, and the host's load average was over 100. Single edits had a p99 of 3.84, 4.39 and 3.42 s, against 0.08 to 0.11 s without the import, which took 44 to 49 s.
+Two profiled runs beside a fault schedule on the same cores had 6.1 and 19.9 s. The target is still missed (K68).
+
+| After a trial | Seconds |
+|---|---|
+| The bulk version of 17 to 24 MB | 0.6 to 1.3 |
+| The next three versions, whose edits take 50 to 110 ms each instead of 20, while the other nodes apply the bulk version | 0.8 to 2.8 |
+| Sometimes a version in which one single edit changes 6 MB. Its cause was not found | 0.7 |
+
+Zstandard has about half of the bulk threads' time and a quarter of the rest of the leader's, so level 9 alone would not reach 1 s here.
+
 ## Counts of a retried revert
 
 A slow revert of 2,400 records reported "1198 reverted, 1202 already as before". A page's parts shared one timeout of 20 s. The

@@ -93,3 +93,19 @@ wrong, so 17 µs of scan and 45 to 60 µs of I/O on the Xeon probably exceed 50 
 None of this has run on a GPU, because none was available. The next measurement should run `scripts/test-gpu`, and compare
 8 with 12 device threads, since eight were nearly all busy at the peak. For the cluster's ratios, the CPU's baseline is its
 highest rate without a refusal at any latency. That bounds its rate at 250 ms from above, so each ratio is a lower bound.
+
+## The second run on a GPU
+
+H200, driver 580.178, 16 Xeon vCPUs, commit b9eb5a20. `scripts/test-gpu` passed at the first attempt: 33 tests, and a fault schedule with two liars in which
+11,770 answers were checked at 300 lookups a second and none was refused. The engine's benchmark ran three times, on another host than the first time.
+
+| Stage | `wgmma` | `mma` |
+|---|---|---|
+| Masks/s | 488,000; 492,000; 490,000 | 288,000; 287,000; 287,000 |
+| Full queries/s | 127,000; 134,000; 132,000 | 86,000; 88,000; 86,000 |
+| p99 at 15,000/s, ms | 1.63; 1.51; 1.48 | 1.46; 1.55; 1.42 |
+| Masks/s at 100 times the edit rate | 372,000; 387,000; 404,000 | 264,000; 265,000; 266,000 |
+| p99 at 15,000/s and 100 times the edit rate, ms | 4.7; 4.7; 4.3 | 4.1; 4.4; 4.1 |
+
+At the high edit rate, the engine now keeps 76 to 82% of its peak with `wgmma` and 92% with `mma`, against under 31% and 45 to 61% before.
+The GPU was withdrawn before a cluster had been measured behind a relay, or with two liars at a high rate.

@@ -22,7 +22,7 @@ A host that relied on the default falls to about a tenth of its capacity until `
 
 ## What remains
 
-The current code has not run on a GPU, and the four refusals of the earlier run are unexplained. The bug stays open.
+`scripts/test-gpu` has since [passed on an H200](../gpu-scan.md#the-second-run-on-a-gpu), but the four refusals of the earlier run are unexplained. The bug stays open.
 
 ## Test
 

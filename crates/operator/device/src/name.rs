@@ -14,8 +14,8 @@ use crate::interface::{Device, DeviceError};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum DeviceName {
-    /// `auto`: the CPU. A GPU served about ten times as many lookups, but its code has changed since it last ran on one.
-    /// Select a GPU here once `scripts/test-gpu` has passed; see `journal/bugs/K30-untested-gpu-default.md`.
+    /// `auto`: the CPU. A GPU served about ten times as many lookups, but only one model has been tested, and four refusals
+    /// on it are unexplained. Select a GPU here once that load passes; see `journal/bugs/K30-untested-gpu-default.md`.
     #[default]
     Auto,
     /// `cpu`: no device.
