@@ -88,8 +88,8 @@ a busy host, and terms in random order. They include 40 ms that a proxy added.
 
 | Build | Searches for each term | Median ms: `zzqx`; a 1 KB term | Kruskal-Wallis p |
 |---|---|---|---|
-| The pool's thread | 200 | 41.7; 43.2 | 0.0000015 |
-| A new thread | 250 | 41.8; 41.8 | 0.88 |
+| The pool's thread | 200, twice | 41.7; 43.2 and 41.7; 42.7 | 0.0000015 and 0.0036 |
+| A new thread | 250 and 400 | 41.8; 41.8 and 41.7; 41.8 | 0.88 and 0.51 |
 
 A pool of its own for this work would still carry one term into the next deadline. Closing before the floor is stored would have fixed only the command line.
 The last step under `accepts_late_results` stays on the pool, since it has no deadline. `tpir get` does no key-dependent work before its close.

@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::task::{JoinError, JoinHandle, spawn_blocking};
@@ -61,7 +62,13 @@ pub(super) async fn run_before_deadline<P, T: Send + 'static>(
 /// of the blocking pool only sleeps meanwhile, and limits the number of new threads.
 fn spawn_on_new_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> JoinHandle<Option<T>> {
     spawn_blocking(move || {
-        let worker = thread::Builder::new().name("tpir-decoder".into()).spawn(job).ok()?;
+        // As on the blocking pool, `job` uses the runtime's clock.
+        let runtime = Handle::current();
+        let run_job = move || {
+            let _context = runtime.enter();
+            job()
+        };
+        let worker = thread::Builder::new().name("tpir-decoder".into()).spawn(run_job).ok()?;
         Some(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     })
 }
