@@ -26,7 +26,7 @@ A day later the code is cached, but the keys and the directory are new. The view
 
 After 4 s without traffic both ends restart slow start with 14.5 KB, which adds up to a round trip in each direction.
 
-## Result
+## The first round
 
 Commit c1e7c556 alternated three times with this work, before the last fix of the early masks, on 32 vCPUs without GFNI. The figures are the
 range of three medians, of three visits before and five after. A scan of the records took about 0.45 s there, which no change to the page can remove.
@@ -39,9 +39,9 @@ range of three medians, of three visits before and five after. A scan of the rec
 | Tap to guide | 1.62 to 1.64 | 1.05 to 1.10 | 0.7 |
 | Fast link: link; tap | 1.93 to 2.06; 0.92 to 0.96 | 1.32 to 1.47; 0.67 to 0.72 | 0.8; 0.25 |
 
-Every target is missed. `C` is now 220 KB, so the floor of a link is 2.9 s. "A day later" also downloads the dictionary, which a real browser would still have.
+Every target was missed. `C` was 220 KB, so the floor of a link was 2.9 s. "A day later" also downloaded the dictionary, which a real browser would still have.
 
-## Each change alone
+### Each change alone
 
 [`build-variants.sh`](../experiments/phone-loading/build-variants.sh) builds the page without one change at a time. Nine variants ran at once on that
 host, in three single visits each, so a gain is the difference of two medians with about 0.2 s of noise.
@@ -60,13 +60,13 @@ host, in three single visits each, so a gain is the difference of two medians wi
 Not measured alone: the query that does not wait for the dictionary (26 KB, or 0.13 s by calculation), and the inline style sheet. As a file
 it arrived behind the module in some visits, and held back the script and the first paint by 1.1 s.
 
-## Wasted scans
+### Wasted scans
 
 [`measure-wasted-scans.mjs`](../experiments/phone-loading/measure-wasted-scans.mjs) ran 20 visits of which half had no tap, alternately, with GFNI. The scan servers
 took 578, 318 and 306 ms of CPU time for each visit without early masks, and 406, 436 and 428 ms with them. The first figure followed the relay's start.
 The others give 37 to 40% more, which is why a relay turns them off at half of the backlog at which it sheds.
 
-## The module's size
+### The module's size
 
 | Lookup module | Gzip | Brotli | Kept |
 |---|---|---|---|
@@ -82,14 +82,103 @@ The others give 37 to 40% more, which is why a relay turns them off at half of t
 The rest is spread thinly: with Brotli, the relayed path takes 21 KB, the lookup and the direct path over 30 KB, X.509 13 KB, Zstandard 9 KB and data 12 KB.
 The package keeps one module, because `wasmUrl` names one file, so an application's bundle has not become smaller.
 
-## Wrong guesses
+### Wrong guesses
 
 - That compiler options would remove a tenth of the module. Every variant was larger.
 - That masks which leave "after the last reply" leave at a time independent of the term. They were sealed while the ranking ran, and on one core an
-  independent tester measured a shift of 3 ms (z = 4.9). They now leave before the ranking starts, which costs a search about 25 ms. The same test then gave z = 0.9.
+  independent tester measured a shift of 3 ms (z = 4.9). They then left 20 ms before the ranking, which cost a search about 25 ms. The same test then gave z = 0.9.
+
+## The second round
+
+The page of b9eb5a20 alternated three times with this work, on eight Zen 5 vCPUs with GFNI, where a scan takes about 30 ms. Other work kept 31, 28 and 14
+of the host's 32 vCPUs busy in the three runs. The scan servers were those of b9eb5a20, and the new page's relay was a development build. The figures are
+ranges of three medians. The old page had three visits with four browsers at once, and the new one five visits with two, which favours it by about 50 ms.
+
+### Result
+
+| Seconds | Before | After | Target |
+|---|---|---|---|
+| Link, empty cache | 3.25 to 3.30 | 2.46 to 2.49 | 2.5, met |
+| Link, a day later | 2.14 to 2.21 | 1.71 to 1.73 | 1.5 |
+| Submit to results | 0.85 to 0.94 | 0.89 to 0.93 | 0.8 |
+| Tap to guide | 0.66 to 0.70 | 0.63 to 0.66 | 0.7, met |
+| Fast link: link; tap | 0.93 to 1.09; 0.30 to 0.33 | 0.88 to 0.90; 0.27 to 0.29 | 0.8; 0.25 |
+
+Nothing on a tap's path has changed, so its difference is noise. The link's margin is 10 to 40 ms, or 2 to 8 KB of code.
+
+### Where the time goes
+
+The measured times are from the waterfalls of the third run on the slow link. A limit is the step's bytes and round trips alone. The shares are estimated from both.
+
+| Step | Measured ms | Limit ms | Computing | Sending | Waiting |
+|---|---|---|---|---|---|
+| **Link:** TCP, TLS and the request for the page | 500 | 485 | 3% | 7% | 90% |
+| The page, the script and the module, 174 KB | 980 | 900 | 0% | 92% | 8% |
+| The view, the keys and the directory, 69 KB. Three masks start to upload | 330 | 355 | 0% | 100% | 0% |
+| The renderer and the dictionary, 84 KB. Two masks upload, and the operators scan | 455 | 435 | 0% | 96% | 4% |
+| The row, the decoding deadline and the drawing | 195 | 125 | 15% | 64% | 21% |
+| **The whole link** | **2,460** | **2,300** | **2%** | **75%** | **23%** |
+| **Tap:** sealing two masks | 12 | 0 | 100% | 0% | 0% |
+| 16 KB up, a round trip, the scan, and 24 KB down with a restart of slow start | 579 | 455 | 5% | 53% | 42% |
+| The decoding deadline and the drawing | 63 | 0 | 30% | 0% | 70% |
+| **The whole tap** | **654** | **455** | **9%** | **47%** | **44%** |
+
+The first round's floor took the steps in sequence. With the upload hidden, a link is bound by the sum of its downloads, so a small first module that only seals
+would gain nothing: the rest would still precede the row. Only bytes that move behind the guide count.
+
+### Each change alone
+
+Four variants ran at once, in three visits each, with the host fully busy. Two copies of the same build differed by 10 ms, but a difference under 50 ms may be noise.
+
+| Without | Link, 2,594 ms with everything | A day later, 1,734 ms |
+|---|---|---|
+| Deferred code: 56 KB follow the guide | +280 | |
+| A query that starts during the directory's download | +230 | +300 |
+| The parts' hashes in the page's reply | +130 | +190 |
+| Operands separated from instructions: 136 KB instead of 150 KB | +60 | |
+| The module's request in the page's first packet | +20 | +90 |
+| Workers that start while the module loads | +20 | +30 |
+| The workers' source in the page, measured later against 2,527 ms | +30 | |
+
+### Masks after a search
+
+The margin of 20 ms before the ranking was no guarantee on a slow core. No browser says when a request has left, so the only evidence is the start of its reply.
+
+| Option | Search on the slow link | Chosen |
+|---|---|---|
+| The masks follow the search's rows, and the ranking waits for their reply | About 0.45 s longer, by calculation | No |
+| They follow the search's queries, while the uplink is idle | 1.03 s in one visit. The reply's headers came behind the scan, in a TLS record of 16 KB | No |
+| The same, and the relay sends the headers before the scan | 0.89 s. The ranking waits 90 to 150 ms for them | Yes |
+| They leave at a deadline after the results are drawn | About 0.77 s, by calculation | No: a page cannot tell when drawing has ended, so it is a margin again |
+
+The chosen rule is why a search misses its target. Of its 885 ms, 130 precede the query, 610 are the two uploads and a round trip, and 145 are the ranking's deadline.
+
+### The module
+
+| Option | Brotli | Kept |
+|---|---|---|
+| One module, as before | 199 KB | |
+| Code that only `run_deferred_code` reaches moves to a second part, which shares the memory and the table | 152 KB | Yes |
+| Only the functions that one lookup ran | About 128 KB, by a trace | No: a stale trace would slow the page silently, and a rare record could cause a request |
+| A second, purpose-written client | Not built | No: it would repeat the rules for keys, roots and the floor |
+| Functions in the order of their names; traps for allocation failures and lock contention | 150 KB | Yes |
+| The most called functions first; locals in the order of use; `wasm-opt -Oz` | Within 1 KB | No |
+| Seven streams for instructions and operands | 136 KB | Yes. Unpacking took 12 to 23 ms on the busy host, and overlaps the keys' download |
+
+### The advice under load
+
+`tpir bench` offered 5, 50, 400 and 3,000 lookups a second for 10 s each, to the cluster of b9eb5a20, which then served about 470. The view turned early masks off
+about 1 s into the third stage, kept them off without flapping, and turned them on 30 s after the load had ended. No page took part in that run.
+
+### Wrong guesses
+
+- That requests arrive in the order of the calls of `fetch`. Chromium's cache reordered them, and the keys came behind the directory, which removed the overlap.
+- That a preload at the top of the page leaves early. The whole page was one TLS record, so the browser read none of it until its end.
+- That separating operands would gain 5% at most. The local variables' indices alone gave more.
 
 ## Not yet tried
 
-- Three masks during the directory's download in a link. By calculation it gains 0.15 s, or 0.27 s a day later, for a second row of 25 KB.
-- The view inside the relay's reply for the page, which would save a cached visit one round trip.
-- A first module without the direct path and the decoder. By the profile it would take about 140 KB, which is still too much.
+- A day later, the floor is 1.6 s while the page must be revalidated. A page that is used from the cache would save one more round trip, but would delay a fix of its code by a visit.
+- `net.ipv4.tcp_slow_start_after_idle = 0` on the relay. By calculation a tap gains 75 ms on the slow link and 50 ms on the fast one, which would meet that target. The emulated link keeps Linux's default.
+- The view in the page's reply, which would save a round trip if the keys and the directory are cached.
+- A renderer in two parts. Plain text would gain about 0.1 s, and Markdown and HTML would lose more.
