@@ -67,7 +67,11 @@ async fn retry_until<T, F: Future<Output = Result<T>>>(
     probe: impl Fn() -> F,
 ) -> Result<T> {
     loop {
-        nodes.iter().try_for_each(|node| node.check_running())?;
+        for node in nodes {
+            // The owner's intervention may be restarting the node.
+            let _guard = node.lifecycle_lock.lock().await;
+            node.check_running()?;
+        }
         match timeout(PROBE_TIMEOUT, probe()).await.context("the probe timed out").flatten() {
             Err(_) if Instant::now() < deadline => sleep(PROBE_INTERVAL).await,
             result => return result.with_context(|| format!("no recovery within {RECOVERY_TIMEOUT:?}")),
