@@ -244,10 +244,17 @@ impl Injector<'_> {
             Fault::WithholdDrafts(operator) => self.delay_feed(operator, FeedDelay::Drafts, duration).await,
             Fault::Lie { operator, lie, ref coalition } => {
                 let liar = Liar::new(&cluster.layout, self.create_proxy(operator).await?, lie, coalition)?;
+                let count_queries = || cluster.client_routes.get_operator_query_counts()[operator.index()];
+                let initial_query_count = count_queries();
                 serve_during(&liar.node, Arc::clone(&liar).serve(), self.expose_liar(operator, lie, duration)).await?;
                 let message_count = liar.count_messages();
                 cluster.log.write_line("harness", format_args!("operator {operator} lied in {message_count} messages"));
-                ensure!(message_count > 0 || lie.sends_false_receipts(), "no message reached the lying proxy");
+                // Through relays, an operator that is suspended or already suspected gets no query at all.
+                let is_avoided = !cluster.client_config.relay_urls.is_empty() && count_queries() == initial_query_count;
+                ensure!(
+                    message_count > 0 || lie.sends_false_receipts() || is_avoided,
+                    "no message reached the lying proxy"
+                );
                 Ok(())
             }
         }
