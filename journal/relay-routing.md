@@ -65,7 +65,7 @@ These schedules ran at the campaign's full rate of about 1,200 lookups a second.
 | Fault | Refusals while five operators were available | Cause and change |
 |---|---|---|
 | Bytes from the relays to three operators are blocked (seed 142) | 6,814; 6,151 after the first change; 0 after the second | The links used up their credit, so the relay claimed an overload and readers did not go direct. We first assumed that the links were silent, but heartbeats still arrived. A heartbeat now confirms the latest request, and a link that confirms none counts as silent. |
-| Both relays pause for 4.4 s (seed 141) | 937 and 1,997; then 8 | The requests of the whole pause arrived at once and looked like a surge. They now get the grace period, and wait for credit during it. The seed still fails. |
+| Both relays pause for 4.4 s (seed 141) | 937 and 1,997; then 8 | The requests of the whole pause arrived at once and looked like a surge. They now get the grace period, and wait for credit during it. [relay-faults.md](relay-faults.md) has the rest. |
 
 ## Shards: through an entry server, or straight from the relay
 

@@ -7,6 +7,7 @@
 mod capacity;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
 use tpir_transport::ClientId;
@@ -58,8 +59,8 @@ const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 pub struct LoadController {
     max_delay: Duration,
     grace_period: Duration,
-    /// Nothing is shed before this time, since the requests that arrived during a pause of the process are still draining.
-    drain_deadline: Instant,
+    /// The latest pause of the process. The requests that have arrived during it are read at its end, all at once.
+    pause: Range<Instant>,
     /// How long `delay` has exceeded the delay from which the server sheds.
     excess_duration: Duration,
     tick_started_at: Instant,
@@ -125,7 +126,7 @@ impl LoadController {
         Self {
             max_delay,
             grace_period: Duration::ZERO,
-            drain_deadline: now,
+            pause: now..now,
             excess_duration: Duration::ZERO,
             tick_started_at: now,
             current_tick: Tick::default(),
@@ -152,7 +153,21 @@ impl LoadController {
     /// Returns the end of a grace period that starts at `now`. It is later after a pause of the process.
     pub fn compute_grace_deadline(&mut self, now: Instant) -> Instant {
         self.advance_time(now);
-        self.drain_deadline.max(now + self.grace_period)
+        self.compute_drain_deadline().max(now + self.grace_period)
+    }
+
+    /// Returns the latest pause of the process that has lasted over a second, or an empty range.
+    pub fn find_pause(&mut self, now: Instant) -> Range<Instant> {
+        self.advance_time(now);
+        self.pause.clone()
+    }
+
+    /// Returns the time before which nothing is shed, since the requests of a pause are still draining.
+    fn compute_drain_deadline(&self) -> Instant {
+        if self.grace_period.is_zero() || self.pause.is_empty() {
+            return self.pause.end;
+        }
+        self.pause.end + self.grace_period + MAX_GRACE_EXTENSION.min(self.pause.end - self.pause.start)
     }
 
     /// Records the arrival of a query that would wait for `delay`.
@@ -273,14 +288,11 @@ impl LoadController {
     }
 
     fn advance_time(&mut self, now: Instant) {
-        let elapsed = now.saturating_duration_since(self.tick_started_at);
-        let tick_count = elapsed.div_duration_f64(TICK_DURATION) as usize;
+        let tick_count = now.saturating_duration_since(self.tick_started_at).div_duration_f64(TICK_DURATION) as usize;
         if tick_count > 2 * RATE_TICK_COUNT {
             // The server was idle or paused.
-            let (peak_rate, grace_period) = (self.peak_rate, self.grace_period);
-            let extension = if grace_period.is_zero() { Duration::ZERO } else { elapsed.min(MAX_GRACE_EXTENSION) };
-            let drain_deadline = now + grace_period + extension;
-            return *self = Self { peak_rate, grace_period, drain_deadline, ..Self::new(self.max_delay, now) };
+            let (peak_rate, grace_period, pause) = (self.peak_rate, self.grace_period, self.tick_started_at..now);
+            return *self = Self { peak_rate, grace_period, pause, ..Self::new(self.max_delay, now) };
         }
         for _ in 0..tick_count {
             self.tick_started_at += TICK_DURATION;
@@ -327,7 +339,7 @@ impl LoadController {
             if self.delay > start_delay { self.excess_duration + TICK_DURATION } else { Duration::ZERO };
         let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate && self.ticks.len() >= 2 * RATE_TICK_COUNT;
         let is_overloaded = self.excess_duration > if is_surge { Duration::ZERO } else { self.grace_period }
-            && self.tick_started_at >= self.drain_deadline;
+            && self.tick_started_at >= self.compute_drain_deadline();
         if let Some(mut capacity) = self.capacity.take().or(is_overloaded.then(|| Capacity::new(answer_rate))) {
             let target_fraction = MAX_TARGET_DELAY_FRACTION * self.admitted_fraction.sqrt();
             let target_delay = self.max_delay.mul_f64(target_fraction.max(MIN_TARGET_DELAY_FRACTION));

@@ -3,6 +3,7 @@
 //! The node's load controller sees the backlog as the delay of each query. It sheds a new reader at its connection, before
 //! that has downloaded or sealed anything, and a connected one here.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -19,6 +20,10 @@ use crate::operators::Operators;
 const OVERLOAD_PERCENT: u8 = 60;
 /// Outlasts the backlog after a failover, or after a pause of a host. The operators' credit bounds the queues meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// After this time without a reply, a reader has repeated its query elsewhere.
+const MIN_ABANDONING_PAUSE: Duration = Duration::from_millis(2500);
+/// The time in which the relay reads the requests of such a pause.
+const RESUMPTION_DURATION: Duration = Duration::from_millis(300);
 
 pub(crate) struct Admission {
     operators: Arc<Operators>,
@@ -67,6 +72,12 @@ impl Admission {
         self.controller.lock().get_admitted_fraction(now) < 1.0
     }
 
+    /// Returns `Some` if a query that is read at `now` may have waited through a long pause of the relay, and holds the time
+    /// from which no query has. Most of those queries have no reader any more, and would displace the others at the operators.
+    pub fn find_resumption_end(&self, now: Instant) -> Option<Instant> {
+        compute_resumption_end(self.controller.lock().find_pause(now), now)
+    }
+
     /// Returns until when a query that arrives at `now` may wait for credit.
     pub fn compute_credit_deadline(&self, now: Instant) -> Instant {
         self.controller.lock().compute_grace_deadline(now)
@@ -92,6 +103,10 @@ impl Admission {
     }
 }
 
+fn compute_resumption_end(pause: Range<Instant>, now: Instant) -> Option<Instant> {
+    Some(pause.end + RESUMPTION_DURATION).filter(|&end| now < end && pause.end - pause.start >= MIN_ABANDONING_PAUSE)
+}
+
 /// Returns the largest backlog in the best quorum. Without a quorum it is zero, since readers should then go direct.
 fn compute_quorum_backlog<T: Copy + Default + Ord>(mut backlogs: [Option<T>; OPERATOR_COUNT]) -> T {
     backlogs.sort_unstable_by_key(|backlog| backlog.map(std::cmp::Reverse));
@@ -101,6 +116,22 @@ fn compute_quorum_backlog<T: Copy + Default + Ord>(mut backlogs: [Option<T>; OPE
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_queries_just_after_a_long_pause_may_be_abandoned() {
+        for (pause_ms, later_ms, expected) in [(2500, 0, true), (2500, 299, true), (2500, 300, false), (2400, 0, false)]
+        {
+            let start = Instant::now();
+            let (mut controller, resumed_at) = (
+                LoadController::new(LoadController::DEFAULT_MAX_DELAY, start),
+                start + Duration::from_millis(pause_ms),
+            );
+            controller.get_delay(resumed_at);
+            let now = resumed_at + Duration::from_millis(later_ms);
+            let expected_end = expected.then(|| resumed_at + RESUMPTION_DURATION);
+            assert_eq!(compute_resumption_end(controller.find_pause(now), now), expected_end, "{pause_ms}, {later_ms}");
+        }
+    }
 
     #[test]
     fn two_operators_that_are_down_or_claim_a_backlog_cause_no_shedding() {

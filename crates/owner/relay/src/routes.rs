@@ -97,7 +97,11 @@ async fn answer_query(
     let lone_member = (query.members.len() == 1).then(|| query.members[0].0);
     let operator_permit =
         lone_member.map(|member| relay.query_memory.reserve_for_operator(member, client, memory_bytes));
-    let result = if !relay.admission.admit_query(gate_fraction, received_at) {
+    let result = if let Some(resumption_end) = relay.admission.find_resumption_end(received_at) {
+        // A reader that is still waiting repeats its query, which must arrive after that time.
+        tokio::time::sleep_until(resumption_end.into()).await;
+        Some(Err(ForwardingFailure::default()))
+    } else if !relay.admission.admit_query(gate_fraction, received_at) {
         None
     } else if !has_known_geometry(relay, &query) {
         // Another relay may have offered the reader a new layout. The reply's view tells it what this one serves.

@@ -269,3 +269,17 @@ fn a_browser_recovers_from_a_damaged_cached_part() {
     };
     assert_eq!([false, true].map(run_lookups), [3, 3]);
 }
+
+#[test]
+fn a_client_on_a_fast_link_waits_only_a_second_for_its_last_relay() {
+    let (model, pause_time) = (Model::new(), START_TIME + Duration::from_secs(1));
+    let mut relay = model.clone();
+    let mut client = TestClient::new(&model, true, |request| {
+        if request.time < pause_time { relay.handle_request(request) } else { Response::SILENCE }
+    });
+    client.run_lookup(&generate_key(0)).unwrap();
+    client.now = pause_time;
+    // The first relay gets 2.5 s for the query.
+    let (_, latency) = client.run_lookup(&generate_key(1)).unwrap();
+    assert!(latency < Duration::from_secs(4), "{latency:?}");
+}

@@ -21,6 +21,8 @@ use crate::sans_io::session::SessionState;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Replaces [`SILENCE_TIMEOUT`] for the last relay, because on a link that is merely slow the direct path is slower.
 const LAST_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link that has brought another relay's view within this time is not merely slow.
+const FAST_LATENCY: Duration = Duration::from_millis(250);
 /// How long views may lack five operators. The announcements disagree briefly after each root document.
 const NO_QUORUM_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long views may lack a version that is new enough. It exceeds the time for which a cache may keep a view.
@@ -173,7 +175,12 @@ impl RelayedFetch {
             }
         }
         let (relay, is_last) = (&relays.relays[relay_index], relays.count_working_relays() == 1);
-        let timeout = if is_last { LAST_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
+        let is_link_fast = relays.relays.iter().enumerate().any(|(index, other)| {
+            index != relay_index
+                && other.view.is_some()
+                && (Duration::from_nanos(1)..FAST_LATENCY).contains(&other.latency)
+        });
+        let timeout = if is_last && !is_link_fast { LAST_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         let silent_at = started_at.max(relay.progress_at) + timeout.max(2 * relay.latency) + self.silence_allowance;
         if now >= silent_at {
             return Interruption::RelayFailed(FailureCause::Silent);
