@@ -37,8 +37,9 @@ const FRACTION_MEMORY: Duration = Duration::from_secs(2);
 /// Other operators may admit a little less.
 const UNSHED_RANK_MARGIN: f64 = 0.85;
 const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
-/// An offered rate above this multiple of the recent peak is a surge, which gets no grace period.
-const SURGE_FACTOR: f64 = 1.25;
+/// An offered rate above this multiple of the recent peak is a surge, which gets no grace period. When two operators fail, nearly
+/// every lookup in progress is repeated, which adds up to half of the rate for a moment.
+const SURGE_FACTOR: f64 = 2.0;
 /// A pause of the process extends the grace period by its own duration, but by at most this.
 const MAX_GRACE_EXTENSION: Duration = Duration::from_secs(5);
 const MIN_FRACTION: f64 = 1.0 / 256.0;

@@ -210,7 +210,9 @@ fn long_run_queue_causes_shedding_but_one_pause_does_not() {
 
 #[test]
 fn a_grace_period_covers_a_brief_delay_at_a_served_rate_but_no_surge_or_lasting_delay() {
-    for (load, delay_duration_ms, expects_shedding) in [(1, 700, false), (1, 1500, true), (3, 700, true)] {
+    for (load, delay_duration_ms, expects_shedding) in
+        [(1, 700, false), (2, 400, false), (1, 1500, true), (3, 700, true)]
+    {
         let mut now = Instant::now();
         let mut controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
         controller.set_grace_period(Duration::from_secs(1));
