@@ -105,6 +105,7 @@ ranges of three medians. The old page had three visits with four browsers at onc
 | Fast link: link; tap | 0.93 to 1.09; 0.30 to 0.33 | 0.88 to 0.90; 0.27 to 0.29 | 0.8; 0.25 |
 
 Nothing on a tap's path has changed, so its difference is noise. The link's margin is 10 to 40 ms, or 2 to 8 KB of code.
+A later run of three visits, with the scan servers on a development build too and a renderer that had grown by 1 KB, took 2.53 s for a link and 0.67 s for a tap.
 
 ### Where the time goes
 

@@ -57,7 +57,7 @@ function skipVarint(body: Buffer, offset: number): number {
   return body.findIndex((byte, index) => index >= offset && byte < 0x80) + 1;
 }
 
-/** The relay's own advice depends on the load of the host. In a view, it follows the announcements and one further byte. */
+/** The advice depends on the load of the host. In a view, it follows the announcements, the preferred operators and 7 penalties. */
 function replaceAdvice(body: Buffer): void {
   const keysOffset = Math.max(...[...keysHashes].map((hash) => body.indexOf(hash, 0, "hex")));
   if (keysOffset < 0) return;
@@ -65,7 +65,7 @@ function replaceAdvice(body: Buffer): void {
   for (let operator = 0; operator < 7; operator++) {
     if (body[offset++]) offset = skipVarint(body, offset + 32) + ENCODED_SIGNATURE_BYTES;
   }
-  body[offset + 1] = Number(acceptsEarlyMasks);
+  body[offset + 8] = Number(acceptsEarlyMasks);
 }
 
 /** Returns the matrix and the number of operators of a `RelayedQuery`. */
