@@ -68,4 +68,15 @@ A second independent test (by a model) used files in the style of Word, LibreOff
 A retest found three wrong guesses of mine. One `⇥` for a run of no-break spaces hid an empty column, so a run now has one for every eight. Splitting a row with an empty
 line drew a pairing that nobody had declared. And `aria-hidden` does not declare a decoration, because icon libraries add it to every icon.
 
+A second retest showed that several `⇥` do not name a column either (K110): the heading's gaps had three each, and the dose's had eight. Runs of several lengths now keep
+their widths in the page's proportional font, and their lines do not wrap. These options were rejected without building them:
+
+| Option | Why not |
+|---|---|
+| A fixed-width font | Authors count spaces in a proportional font. By a count of characters, the retest's `2 units` would start where `Evening dose` ends |
+| No wrapping for equal runs too | Google Docs saves each tab as eight spaces, so a long name would push its dose under the next heading |
+| Refusing such lines | Two paragraphs of prose with three typed spaces would be hidden |
+
+An export whose spaces do not match its author's tab stops is still misaligned, as it is in any browser.
+
 The differential test gives its reference another symbol in place of such an asterisk, and its documents now always use their footnote.

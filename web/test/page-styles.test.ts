@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { describe, test } from "node:test";
-import { findOccurrences } from "./support/glyphs.js";
+import { findOccurrences, type Glyph, isOnSameLine } from "./support/glyphs.js";
 import { describeRenderer, type RendererTab } from "./support/renderer.js";
 
 const NOTICE = "Content not shown";
@@ -129,6 +129,22 @@ const SPACED_COLUMNS: [string, string, number][] = [
   ["<div>a)\tChild:\t5 mg</div><div>b)\tAdult:\t10 mg</div>", "a) Child: 5 mg\nb) Adult: 10 mg", 0],
   ["<div>Take 2\n\t500 mg</div><div>or\n\tless</div>", "Take 2 500 mg\nor less", 0],
 ];
+/** Returns a heading and two rows, which only the lengths of their runs of no-break spaces align. */
+function createSpacedLines([drug, child, adult]: string[]): string[] {
+  const createGap = (length: number): string => "&nbsp;".repeat(length);
+  return [
+    `${drug}${createGap(30)}${child}${createGap(40)}${adult}`,
+    `Aspirin${createGap(72)} <i>300</i> mg`,
+    `<a href="https://example.org">Codeine${createGap(24)}</a>7 mg${createGap(41)}60 mg ${"after a meal ".repeat(20)}`,
+  ];
+}
+const SPACED_MARKUP: ((lines: string[]) => string)[] = [
+  (lines) => lines.map((line) => `<p><span>${line}</span></p>`).join("\n"),
+  (lines) => `<p>Tablets: 2\t500 mg<br><span>${lines.join("<br>\n")}</span><br>Ask first.</p>`,
+  (lines) => `<div><div>${lines[0]}</div><h2>Pain</h2><section><p>${lines[1]}</section>${lines[2]}</div>`,
+  (lines) => `<table><tr><td>${lines.join("<tr><td>")}</table>`,
+  (lines) => `<table><tr><td>${lines.join("<br>")}<td>a<br>b<br>c</table>`,
+];
 /** Each has a private encoding, or is unknown. */
 const UNKNOWN_FONTS = [
   ...[
@@ -225,6 +241,45 @@ describe("the CSS of a record", () => {
       for (const [value, ...expected] of SPACED_COLUMNS) {
         const [text, frames] = await drawHtml(getTab(), value);
         assert.deepEqual([text, frames.length], expected, value);
+      }
+    });
+
+    test("keeps a dose below its heading if runs of no-break spaces of several lengths position it", async () => {
+      const headings = [
+        ["Drug", "Child", "Adult"],
+        ["دواء", "للطفل", "للبالغ"],
+      ];
+      for (const [createMarkup, labels] of SPACED_MARKUP.flatMap((create) =>
+        headings.map((labels) => [create, labels] as const),
+      )) {
+        const value = createMarkup(createSpacedLines(labels));
+        const glyphs = await getTab().drawGlyphs({ value, format: "html" });
+        const findGlyph = (text = ""): Glyph => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text);
+        for (const [drug, dose, columnIndex] of [
+          ["Aspirin", "300", 2],
+          ["Codeine", "7 mg", 1],
+          ["Codeine", "60 mg", 2],
+        ] as const) {
+          const distances = labels.map((label) => Math.abs(findGlyph(label).x - findGlyph(dose).x));
+          assert.ok(isOnSameLine(findGlyph(drug), findGlyph(dose)), `${dose} in ${value}`);
+          assert.equal(distances.indexOf(Math.min(...distances)), columnIndex, `${dose} in ${value}`);
+        }
+        const layout = await getTab().reader.page.evaluate(`[
+          document.querySelectorAll(".scroll-notice").length,
+          document.documentElement.scrollWidth <= document.documentElement.clientWidth,
+        ]`);
+        assert.deepEqual(layout, [1, true], value);
+        assert.ok((await getTab().listLinks()).includes("https://example.org/"), value);
+      }
+    });
+
+    test("wraps prose that has runs of no-break spaces, also between rows that scroll", async () => {
+      const sentence = "Take the tablets with a glass of water and do not lie down for half an hour afterwards";
+      const prose = `<p>${sentence}.&nbsp; ${sentence}&nbsp;&nbsp; too.</p><p>1.${"&nbsp;".repeat(7)} ${sentence}</p>`;
+      const [heading, row] = createSpacedLines(["Drug", "Child", "Adult"]);
+      for (const value of [prose + prose.replace("too", "&nbsp;too"), `<p>${heading}</p>${prose}<p>${row}</p>`]) {
+        const sentences = findOccurrences(await getTab().drawGlyphs({ value, format: "html" }), sentence);
+        assert.ok(sentences.length >= 3 && sentences.flat().every((glyph) => glyph.isVisible), value);
       }
     });
 

@@ -4,7 +4,7 @@
 import { INLINE_SELECTOR } from "./inline-text.js";
 
 /** These are one line, whatever they contain. */
-const WHOLE_SELECTOR = "img, hr, table, details, .omitted, .tpir-text, .columns, .footnote-ref";
+const WHOLE_SELECTOR = "img, hr, table, details, .omitted, .tpir-text, .columns, .spaced, .footnote-ref";
 
 interface CellLines {
   cell: HTMLTableCellElement;

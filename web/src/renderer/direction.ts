@@ -42,7 +42,9 @@ interface Marker {
  */
 export function arrangeText(block: HTMLElement, inheritedDirection = "ltr", isDeclared = false): void {
   if (block.dir || block.tagName === "BDI") isDeclared = block.dir === "ltr" || block.dir === "rtl";
-  if (isDeclared || block.matches(ROW_SELECTOR)) block.dir ||= inheritedDirection;
+  // These rows are in separate paragraphs, whose directions may differ.
+  const rowGroup = block.matches(".spaced") ? block.closest<HTMLElement>(".columns, table") : null;
+  if (isDeclared || block.matches(ROW_SELECTOR)) block.dir ||= rowGroup?.dir ?? inheritedDirection;
   else block.dir = findBlockDirection(block) ?? inheritedDirection;
   const direction = block.dir;
   joinSplitValues(block);

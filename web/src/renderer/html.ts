@@ -14,7 +14,7 @@ import {
   sanitizeHtml,
   unstyledElements,
 } from "./sanitizer.js";
-import { type MarkupFormat, stackSpacedColumns } from "./spaced-columns.js";
+import { arrangeSpacedColumns, type MarkupFormat } from "./spaced-columns.js";
 import { renderText } from "./text.js";
 
 /** The classes that markdown.ts writes. */
@@ -33,7 +33,6 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
   for (const element of body.querySelectorAll("*")) replaceHiddenContent(element);
   for (const element of body.querySelectorAll("*")) markAbsentIcon(element);
   replaceStyles(body, droppedStyles);
-  stackSpacedColumns(body, format);
   for (const element of [body, ...body.querySelectorAll<HTMLElement>("*")]) {
     const hasContent = element.textContent?.trim() || (element.textContent && element.matches(ICON_SELECTOR));
     if (unstyledElements.has(element) && hasContent) element.dataset.unstyled ??= "";
@@ -68,6 +67,7 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
     box.setAttribute("aria-label", box.matches(".done") ? messages.taskDone : messages.taskOpen);
   }
   for (const list of container.querySelectorAll("ol")) keepListNumbers(list);
+  arrangeSpacedColumns(container, format);
   for (const block of container.querySelectorAll("pre")) {
     const hasOnlyText = !block.querySelector(':not(code), [data-unstyled]:not([data-unstyled=""])');
     const content = hasOnlyText

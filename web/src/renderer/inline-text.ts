@@ -15,6 +15,8 @@ export interface InlineText {
   nodes: (TextRange & { node: Text })[];
   /** Each follows the elements in it. */
   elements: (TextRange & { element: HTMLElement })[];
+  /** The elements that are one character of `text`, in document order. */
+  objects: (TextRange & { node: HTMLElement })[];
 }
 
 export interface TextEdit extends TextRange {
@@ -22,7 +24,7 @@ export interface TextEdit extends TextRange {
 }
 
 export function readInlineText(block: Element): InlineText {
-  const inlineText: InlineText = { text: "", nodes: [], elements: [] };
+  const inlineText: InlineText = { text: "", nodes: [], elements: [], objects: [] };
   const readChildren = (parent: Element): void => {
     for (const node of parent.childNodes) {
       const start = inlineText.text.length;
@@ -33,7 +35,10 @@ export function readInlineText(block: Element): InlineText {
       else if (node.matches(INLINE_SELECTOR)) {
         readChildren(node);
         inlineText.elements.push({ element: node, start, end: inlineText.text.length });
-      } else inlineText.text += node.matches("img, bdi, .footnote-ref") ? OBJECT_REPLACEMENT_CHARACTER : "\n";
+      } else {
+        inlineText.text += node.matches("img, bdi, .footnote-ref") ? OBJECT_REPLACEMENT_CHARACTER : "\n";
+        inlineText.objects.push({ node, start, end: start + 1 });
+      }
     }
   };
   readChildren(block);

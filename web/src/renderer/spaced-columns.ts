@@ -1,8 +1,12 @@
-// Columns that a word processor aligned with tabs or no-break spaces. Their positions depend on the author's font and tab
-// stops, and a line that wraps puts a dose under another heading. So no field stays in a column with another.
+// Columns that a word processor aligned with tabs or no-break spaces. A line that wraps puts a dose under another
+// heading. Runs of spaces that differ in length declare positions, so their lines do not wrap. Tabs, and runs that are all
+// alike, declare only an order, so each field gets a line of its own.
 
 import { EM_SPACE } from "./characters.js";
+import type { TextRange } from "./grammar.js";
 import { applyEdits, INLINE_SELECTOR, type InlineText, readInlineText, type TextEdit } from "./inline-text.js";
+import { createSpacedRows, type SpacedLine, wrapSpacedRows } from "./spaced-rows.js";
+import { PAGE_COLUMN_COUNT } from "./text.js";
 
 /** A bullet or the number of a list's item. The gap after it starts no column. */
 const LIST_MARKER_PATTERN = /^\s*(?:[^\s\p{L}\p{N}]|o|\(?(?:[\d.]*\d|\p{L}|[ivx]{2,4})[.)]|\[\d+\])$/iu;
@@ -14,44 +18,70 @@ export type MarkupFormat = "html" | "markdown";
 
 interface Gap extends TextEdit {
   startsLine: boolean;
+  /** The number of spaces that a browser does not collapse, or 0 if the gap has a tab. */
+  spaceCount: number;
 }
 
-interface Line {
-  block: HTMLElement;
+interface Line extends SpacedLine {
   gaps: Gap[];
   /** Whether it has two fields, other than a list marker and a label such as `Limit:`. */
   isRow: boolean;
 }
 
-/** If `body` has several rows, gives each field a line of its own, in a frame. One row alone has no columns. */
-export function stackSpacedColumns(body: HTMLElement, format: MarkupFormat): void {
+/** If `body` has several rows, keeps their fields from wrapping under other headings. One row alone has no columns. */
+export function arrangeSpacedColumns(body: HTMLElement, format: MarkupFormat): void {
   const blocks = [body, ...body.querySelectorAll<HTMLElement>(`:not(${INLINE_SELECTOR}, br, pre, pre *)`)];
-  const blockLines = blocks.map((block) => {
-    const inlineText = readInlineText(block);
-    return { inlineText, lines: listLines(block, inlineText, format) };
-  });
+  const blockLines = blocks.map((block) => ({ block, lines: listLines(readInlineText(block), format) }));
   const allLines = blockLines.flatMap(({ lines }) => lines);
   // After a row, a line that starts with a gap is a row whose first field is empty.
   for (const [index, line] of allLines.entries())
     line.isRow ||= !!line.gaps[0]?.startsLine && !!allLines[index - 1]?.isRow;
   const rowCount = allLines.filter((line) => line.isRow).length;
-  for (const { inlineText, lines } of blockLines) {
-    const edits = lines.flatMap(({ block, gaps, isRow }) => {
-      if (isRow && rowCount > 1) {
-        block.dataset.unstyled ??= "tabs";
-        return gaps;
+  const spacedRows = allLines.filter(isSpacedRow);
+  const spaceCounts = new Set(spacedRows.flatMap(({ gaps }) => gaps.map((gap) => gap.spaceCount)));
+  const positionedRows = new Set(spacedRows.length > 1 && spaceCounts.size > 1 ? spacedRows : []);
+  const range = new Range();
+  for (const { block, lines } of blockLines.filter(({ lines }) => lines.some(({ gaps }) => gaps.length > 0))) {
+    const inlineText = readInlineText(block);
+    const edits: TextEdit[] = [];
+    const rows: SpacedLine[] = [];
+    /** How many characters `edits` add before the current line. */
+    let addedLength = 0;
+    const shift = ({ start, end }: TextRange): TextRange => ({ start: start + addedLength, end: end + addedLength });
+    for (const line of lines) {
+      if (positionedRows.has(line)) {
+        rows.push({ ...shift(line), gaps: line.gaps.map(shift) });
+        continue;
       }
-      // A browser draws a tab as one space, which would make one number of `2⇥500`.
-      const precedesNumber = ({ start, end, startsLine }: Gap): boolean =>
-        !startsLine && /^[\p{N}\p{Pd}.,][ \t]+\p{N}$/u.test(inlineText.text.slice(start - 1, end + 1));
-      return gaps.filter(precedesNumber).map((gap) => ({ ...gap, replacement: EM_SPACE }));
-    });
+      const isStacked = line.isRow && rowCount > 1;
+      if (isStacked) block.dataset.unstyled ||= "tabs";
+      for (const edit of isStacked ? line.gaps : widenNumberGaps(line, inlineText.text)) {
+        edits.push(edit);
+        addedLength += edit.replacement.length - (edit.end - edit.start);
+      }
+    }
     applyEdits(inlineText, edits);
+    createSpacedRows(block, rows, range);
   }
+  wrapSpacedRows(body);
 }
 
-/** Returns the lines of `block` that have text. */
-function listLines(block: HTMLElement, { text, nodes }: InlineText, format: MarkupFormat): Line[] {
+/** Returns whether only spaces separate the fields of a row. A field that is wider than a page is prose, unless it is the last. */
+function isSpacedRow({ start, gaps, isRow }: Line): boolean {
+  const fitsPage = (gap: Gap, index: number): boolean =>
+    gap.start - (gaps[index - 1]?.end ?? start) <= PAGE_COLUMN_COUNT;
+  return isRow && gaps.every((gap, index) => gap.spaceCount > 0 && fitsPage(gap, index));
+}
+
+/** A browser draws a tab as one space, which would make one number of `2⇥500`. */
+function widenNumberGaps({ gaps }: Line, text: string): TextEdit[] {
+  const precedesNumber = ({ start, end, startsLine }: Gap): boolean =>
+    !startsLine && /^[\p{N}\p{Pd}.,][ \t]+\p{N}$/u.test(text.slice(start - 1, end + 1));
+  return gaps.filter(precedesNumber).map((gap) => ({ ...gap, replacement: EM_SPACE }));
+}
+
+/** Returns the lines of a block that have text. */
+function listLines({ text, nodes }: InlineText, format: MarkupFormat): Line[] {
   // A tab beside a line feed of the source only indents that source.
   const sourceBreaks = new Set(
     nodes.flatMap(({ node, start }) => Array.from(node.data.matchAll(/\n/g), ({ index }) => start + index)),
@@ -67,16 +97,18 @@ function listLines(block: HTMLElement, { text, nodes }: InlineText, format: Mark
       );
       const tabCount = isSourceIndent ? 0 : spaces.split("\t").length - 1;
       const minSpaceCount = /[.!?]/.test(content.charAt(index - 1)) ? 4 : 2;
-      if (tabCount === 0 && spaces.replace(/[ \t]/g, "").length < minSpaceCount) continue;
+      const spaceCount = tabCount > 0 ? 0 : spaces.replace(/[ \t]/g, "").length;
+      if (tabCount === 0 && spaceCount < minSpaceCount) continue;
       const startsLine = index === 0;
       const symbols = TAB_SYMBOL.repeat(tabCount || Math.ceil(spaces.length / SPACES_PER_TAB));
-      gaps.push({ start, end, startsLine, replacement: `${startsLine ? "" : "\u2028"}${symbols} ` });
+      gaps.push({ start, end, startsLine, spaceCount, replacement: `${startsLine ? "" : "\u2028"}${symbols} ` });
       if (startsLine || (index < 40 && LIST_MARKER_PATTERN.test(content.slice(0, index)))) continue;
       // A word processor saves its tabs in HTML, but no view of Markdown has columns of tabs.
       if (tabCount > 0 && format === "markdown") continue;
       hasLabel ||= fieldCount === 1 && /[:：]/.test(content.charAt(index - 1));
       fieldCount++;
     }
-    return content ? [{ block, gaps, isRow: fieldCount > (hasLabel ? 2 : 1) }] : [];
+    const isRow = fieldCount > (hasLabel ? 2 : 1);
+    return content ? [{ start: lineStart, end: lineStart + content.length, gaps, isRow }] : [];
   });
 }

@@ -10,9 +10,9 @@ const GAP_PATTERN = /(\p{Zs}*\t[\p{Zs}\t]*|\p{Zs}{2,})/u;
 /** A gap that is not the double space after a sentence, the space before a bullet, or a paragraph's indentation. */
 const COLUMN_GAP_PATTERN = /(?:\S *\t|[^\s.!?] {2}|\S {3}| \| |^ {9}|^\t)[ \t]*(?![ \t]|[-•] \p{L}|$)/u;
 /** Text that is aligned by eye has its first gap within this many columns, and a longer line without gaps is prose. */
-const PAGE_COLUMN_COUNT = 80;
+export const PAGE_COLUMN_COUNT = 80;
 /** The last cell of a row may wrap below itself after this many columns. */
-const LAST_CELL_COLUMN_COUNT = 24;
+export const LAST_CELL_COLUMN_COUNT = 24;
 
 /** With `isCode`, all lines have a fixed-width font and none wraps. */
 export function renderText(text: string, isCode = false): HTMLElement {
