@@ -33,13 +33,14 @@ pub(super) async fn run_before_deadline<P, T: Send + 'static>(
     work: impl FnOnce(P) -> T + Send + 'static,
 ) -> Option<T> {
     let (start_sender, mut start_receiver) = oneshot::channel();
+    let (output_sender, mut output_receiver) = oneshot::channel();
     let task = spawn_on_new_thread(move || {
         let prepared = prepare();
         // On a contended core this takes as long as a preemption would, and `work` then has a new time slice.
         let yielded_at = Instant::now();
         thread::yield_now();
         _ = start_sender.send(yielded_at.elapsed());
-        work(prepared)
+        _ = output_sender.send(work(prepared));
     });
     // Timers round up to whole milliseconds, so two exact halves of an odd timeout would exceed it.
     let check_interval = Duration::from_millis(timeout.as_millis() as u64 / 2);
@@ -52,7 +53,13 @@ pub(super) async fn run_before_deadline<P, T: Send + 'static>(
         }
     };
     sleep(timeout - check_interval + PREEMPTION_COUNT * preemption_duration.min(MAX_PREEMPTION_DURATION)).await;
-    if task.is_finished() { join_task(task).await } else { None }
+    // The thread's exit and its join each wait for a core, so they must not count against the deadline.
+    let output = output_receiver.try_recv();
+    if matches!(output, Err(TryRecvError::Closed)) {
+        // Resumes the panic, if there was one.
+        join_task(task).await;
+    }
+    output.ok()
 }
 
 /// Runs `job` on a thread that ends with it. The output is `None` if that thread cannot start.
@@ -122,6 +129,20 @@ mod tests {
             let thread_ids = std::collections::HashSet::<_>::from_iter(thread_ids.map(Option::unwrap));
             assert_eq!(thread_ids.len(), 3);
         });
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_exits_late_does_not_make_its_output_late() {
+        struct ExitBlocker(std::sync::mpsc::Receiver<()>);
+        impl Drop for ExitBlocker {
+            fn drop(&mut self) {
+                _ = self.0.recv();
+            }
+        }
+        thread_local!(static EXIT_BLOCKER: std::cell::Cell<Option<ExitBlocker>> = const { std::cell::Cell::new(None) });
+        let (_sender, receiver) = std::sync::mpsc::channel();
+        let work = |()| EXIT_BLOCKER.set(Some(ExitBlocker(receiver)));
+        assert_eq!(run_before_deadline(Duration::from_secs(2), || (), work).await, Some(()));
     }
 
     #[tokio::test(start_paused = true)]
