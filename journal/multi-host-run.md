@@ -1,6 +1,7 @@
 # The run on separate hosts
 
-This entry was written before the run. `docs/multi-host.md` has the steps and the targets.
+The sections up to "The rehearsal" were written before the run. `docs/multi-host.md` has the steps and the targets, `docs/performance.md` the results, and
+`where-time-goes.md` their breakdown.
 
 ## The question
 
@@ -120,3 +121,56 @@ timed out. Two more runs, of `relays-dead` and `pauses-with-relays`, coincided w
 
 The last second of several runs was their worst, because the rehearsal started its collecting processes then. It now waits 3 s. That spoiled
 the first runs of `pauses` and `relays-dead`.
+
+## The run
+
+All hosts were Zen 4 with GFNI, so the production table was used. It took about 900 core-hours. No answer was wrong in any run.
+
+**The exclusion rule failed.** It excluded more than three generators in all but two of the runs, so nearly every verdict is formally inconclusive. The published figures are therefore those of all
+generators. The generators' rates were lowered so that all 35 together offer the stated rate. The failures ran at 8,000 a second, since five operators saturate near 11,500.
+
+| At about 15,000 a second, in order | p50; p99 ms | Refused in 40 to 50 s | Mean stolen vCPUs of a scan host |
+|---|---|---|---|
+| As planned: 20 relays, 15,900 offered | 415; refusals | 67,073 | 1.1 |
+| With halt polling of 5 ms, and the scan variants | 330; refusals | 17,929 | 0.6 |
+| 40 relays of 2 vCPUs | 495; refusals | 38,320 | 0.6 |
+| 36 relays of 4 vCPUs, polling of 1 ms from here on | 360; refusals | 36,949 | 1.3 |
+| With operators' penalties, and a second relay after a refusal | 310; 2,500 | 2,728 | 0.5 to 1.7 |
+| 20 of the 36 relays, final build | 345; refusals | 7,577 | 0.5 |
+
+The rows are not alternated, and the hosts' noise is as large as most differences.
+
+**Stolen time was mostly the wait of a vCPU that wakes up.** Busy loops on all hosts lost only 1% to 4% on most, while idle ones lost up to 1.5 vCPUs. The guests came with halt polling off. We
+set `guest_halt_poll_ns` in them, which keeps an idle vCPU spinning. In the control, that changed p99 from 8,750 to 495 ms, and the excluded generators from 21 to 4; a later control with
+polling on three of four vCPUs had 1,450 ms. With polling, every relay showed about 0.5 stolen vCPUs, presumably the hypervisor's network thread within the guest's quota.
+
+### Scan variants
+
+[`scan-variants.patch`](../experiments/multi-host/scan-variants.patch) has them as environment variables. Each operator ran another one in the same run. Cells are the percentages of an operator's scans
+over 100 ms, for its three hosts, at 15,000 lookups a second.
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Default: 9 stripes, passes of 40 ms, niceness 5 | 27 to 30 | 1 to 4 | 40 to 70 |
+| Passes of 20 ms | 24 to 25 | | |
+| 16 stripes; 12 stripes and 20 ms; 7 stripes and 20 ms | 23 to 38; 15 to 22; 24 to 33 | | |
+| Niceness 0 | 4 to 10 | | |
+| 12 stripes, 8 threads, niceness 0, 20 ms | 0 to 1 | 5 to 7 | |
+| The stripe with the oldest query first, in five combinations | | 11 to 52 | |
+| The same with 10 stripes and no limit on a stripe's duty; with niceness 0 | | | 34 to 58; 37 to 46 |
+
+None was kept. The hosts of two operators were faster whatever they ran, and the default was best when it had those. The stripe with the proof needs 10% more time than the others.
+
+### What the failures found
+
+- Unequal operators and liars: `operator-balance.md`.
+- When two operators died, the retries of the lookups in progress raised the offered rate by a third, which counted as a surge and cancelled the grace period. 2,235 lookups were refused. With the
+  threshold at twice the served rate instead of 1.25 times, 9 were. One run each. `scan-start` ran before that change, and had 877.
+- `surge` at 36,000 a second saturated the generators. Relays then reset connections, 2 million went to the operators, 23 generators ran out of file descriptors, and the rest had 21,478 timeouts. `surge-third` was added for that.
+- With one or two replicas for each operator near their capacity, up to 45% of the lookups needed a second attempt. We suspect the credit, which is divided among 36 links. It was not examined.
+- A release of 400,000 titled records had not ended after ten minutes, and was cancelled. The leader was busy on 4.5 cores and had rewritten 9.4 GB. `growth` and `pauses-with-relays` did not run.
+
+### Wrong guesses
+
+- That more and smaller relays would relieve the tunnel within 80 cores. A relay of 2 vCPUs was 90% busy or stolen at 375 lookups a second.
+- That 24 s would always be enough for the generators to list 100,000 keys. After the rolling restart it was not, and a run of ten minutes measured nothing. Later runs list 20,000. Check the generators once the load has begun.

@@ -21,7 +21,17 @@ A lying relay gains nothing, since it could already name any quorum. Two liars t
 the loop's rate is 3.6 a second. Readers act 0.3 s late, and the product of the two must stay below 1.57. A second average over 3 s adds three times that gain
 for lasting differences, at about 15 degrees of phase. These were calculated, checked in the unit test's model, and not tuned.
 
-BALANCE_RESULTS
+**The gain is not proven.** Relays with and without the penalties alternated four times at 15,000 lookups a second, for 35 or 40 s each. Those without were of commit dbe56016, with
+every penalty forced to zero.
+
+| | p50 ms | p99 ms | Refused |
+|---|---|---|---|
+| With | 310; 235; 305; 270 | 1,800; 1,600; 2,250; 2,750 | 1,297; 5; 1,691; 70, and 367 timeouts |
+| Without | 235; 365; 270; 305 | 1,400; refusals; 1,350; 1,300 | 5; 6,886; 5; 227 |
+
+Both follow the time stolen from the hosts in each run. The penalties do equalise the queues: in the first run with them, 27% to 35% of each operator's answers took over 150 ms, although two hosts
+had lost over half of their vCPUs. But avoidance after late answers already moves load, at the price of second attempts, and at this rate every operator is nearly full. p99 was higher with the penalties in
+three pairs of four. We kept them for the model's result and the smaller worst case. Repeat the comparison on dedicated hosts, and remove them if it shows no gain.
 
 ## Liars
 
@@ -36,7 +46,7 @@ Either led to a full query, which costs 2.8 times a quorum query and made more h
 |---|---|---|
 | Before | 13,431 | 15 |
 | A failed audit ranks below avoidance, and a late member gets a second | 1,330 | 4 |
-LIAR_RESULTS
+| A query also waits for credit when the other quorum has a suspect, and retries no longer count as a surge | 0 | 1 |
 
 The second's wait is bounded because a suspect may have recovered while two other operators stall. The remaining wave is of readers whose view preceded the audit: a
 wrong answer leads straight to a full query. Attaching the new view to their replies and trying one more quorum would save about half of it, and was not built.

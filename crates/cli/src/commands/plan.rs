@@ -59,7 +59,7 @@ pub struct Arguments {
     /// Memory of each scan host.
     #[arg(long, value_name = "GB", default_value = "32")]
     host_memory_gb: NonZeroU32,
-    /// Traffic that occupies one core with TLS and the network stack. Use about 60 for a user-space network tunnel.
+    /// Traffic that occupies one core with TLS and the network stack. Use about 100 for a user-space network tunnel.
     #[arg(long, value_name = "MB_PER_SECOND", default_value = "1000")]
     network_per_core: NonZeroU32,
     /// The scan kernel [default: the fastest that the CPU supports].
