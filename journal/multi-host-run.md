@@ -174,3 +174,14 @@ None was kept. The hosts of two operators were faster whatever they ran, and the
 
 - That more and smaller relays would relieve the tunnel within 80 cores. A relay of 2 vCPUs was 90% busy or stolen at 375 lookups a second.
 - That 24 s would always be enough for the generators to list 100,000 keys. After the rolling restart it was not, and a run of ten minutes measured nothing. Later runs list 20,000. Check the generators once the load has begun.
+
+## The second run
+
+This section's first two paragraphs were written before it.
+
+**The questions.** What does the release's code reach when every node runs one build with the default scan settings? The first run mixed builds and scan variants. Do the operators' penalties gain
+anything below saturation? Do lookups stay normal during growth with a relayout, which has not run, and during a scan server's start, which ran before its fix? One host cannot answer
+these, for the reasons above. The hosts are those of the first run's last rows: 24 vCPUs for each operator, 36 relays and 35 generators.
+
+**The rules.** The control runs first. If it misses 250 ms again, the failures whose rows had one build are not repeated. The penalties are compared in three alternated pairs at
+12,000 lookups a second, and stay only if they lower p99 or the refusals in at least two pairs without raising the other. The figures include every generator.
