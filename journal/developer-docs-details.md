@@ -371,7 +371,7 @@ the share is, nor the kernel's working memory and a few counters, such as the cu
 
 ### GPU scan
 
-With a [device](../docs/deployment.md#gpu), the engine keeps each matrix in device memory, in bands of 256 groups. `crates/operator/device`
+With a [device](../docs/capacity.md#gpu), the engine keeps each matrix in device memory, in bands of 256 groups. `crates/operator/device`
 only adds bands, XORs pieces into them and multiplies a batch by a list of bands. Its binary tensor kernels (`wgmma` on
 Hopper, `mma` elsewhere) are generated as PTX, and compared with the CPU kernel at every start.
 

@@ -147,7 +147,7 @@ limit, and 20.9 times ISA-L.
 A deployment has one owner and seven operators. Each generates its own keys, and only public files pass between them.
 To try tpir on one machine, use [a local cluster](../docs/deployment.md#local-cluster) instead.
 
-[`tpir plan`](../docs/deployment.md#capacity) suggests shards, replicas and cores for a table and a lookup rate. Operators choose them
+[`tpir plan`](../docs/capacity.md) suggests shards, replicas and cores for a table and a lookup rate. Operators choose them
 independently.
 
 Five publisher replicas keep accepting edits while one is dead and another restarts. With three, a restart while one
