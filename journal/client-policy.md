@@ -42,3 +42,22 @@ Two lookups in 256 ignore the list, so a liar stays on it exactly while it lies.
 
 Reports are anonymous, so anyone can list two honest operators, which costs the capacity of two operators down. Ranking
 shedding above suspicion would bound that, but would send shed lookups to real liars, at 3.8 times the cost, in an overload.
+
+## Rules and constants of release 0.4.0
+
+### Advice
+
+Head and query replies carry a header such as `tpir-advice: min-priority=170, delay-ms=140, suspect=2`. Clients ignore
+unknown items, and act only on what three operators advise or on what concerns the adviser itself.
+
+| Item | Effect |
+|---|---|
+| `min-priority` | Each lookup or search has a random priority from 1 to 255. The client prefers operators that admit it. If three do not or are down, it refuses as `overloaded` and sends no query. Advice from before the lookup counts only once a head shows that its operator is still overloaded; concurrent lookups share those heads. Any value above 0 also delays resends to that operator by 400 ms |
+| `delay-ms` | The client waits longer for this operator, by at most 400 ms, before it resends |
+| `suspect` | The client prefers other operators. A server names those that the owner has suspended, and those that readers report most |
+
+A reader reports after a full query has verified where a quorum did not; if the lookup started with the full query, only the first time. It names only proven liars. A quorum that does not
+verify, of masks or of full answers, shows that the two operators outside it are not the faulty pair. A liar is in every pair
+that remains after the last 60 s of such failures; an operator that is down counts as one of the pair. One wrong full answer
+proves it at once. A liar that corrupts only its answers to masks is named only by a client that has seen 15 quorums fail. One [client](../docs/architecture.md#overload)'s reports count for at most a quarter of the rate that
+names a suspect.

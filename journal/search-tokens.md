@@ -158,3 +158,11 @@ unchanged, and that the test now requires `is_approximate`.
 | `index_of_revision_3_is_built_and_edited_…`, `index_of_revision_0_gets_no_posting_…`, `signs_of_revision_5_are_written_…` | `older_index_gets_no_posting_that_its_release_cannot_remove`, `new_value_removes_only_…`, `new_index_has_each_record_in_the_lists_of_revision_5`. No code builds an old revision any more |
 | `capital_ve_finds_its_title_and_pin_in_revision_4`, `pin_of_revision_3_with_a_negative_dose_…` | `signs_numbers_and_pins_of_revision_5_are_found`. Revision 4 was never released |
 | publisher: `revision_stays_until_every_replica_reports_the_new_one` | Same name: the early relayout is refused, and searches are checked after edits and after a rebuild under edits |
+
+## Rules and constants of release 0.4.0
+
+### Search index
+
+A relayout builds only the publisher's own revision, so the first one after an upgrade needs every publisher to report it. Until
+then, the leader scans the index once in each term to learn which lists have each record, and removes postings from those. It adds
+only postings that an earlier publisher can remove too, and marks the index as incomplete.

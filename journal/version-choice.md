@@ -65,3 +65,41 @@ stalled lookup from delaying the rest.
 
 A waiting lookup polls every 3 ms. Wakers would be exact, but every driver, the browser's included, would need to route
 events between lookups.
+
+## Rules and constants of release 0.4.0
+
+### Version choice
+
+After a failed full query the client takes the next candidate from the same list, and builds a new list only when none is
+left. The slowest honest operator's version is on the list and all honest operators serve it, so false claims cost
+attempts but cannot make the lookup fail. If no version has five claims, the client repeats the head round. After either failure it
+takes the oldest candidate first, which a lagging operator reaches soonest.
+
+While a lookup waits for the metadata of its first choice, it takes a newer version's if as many operators serve that. Lookups
+that have waited for a version, or for 500 ms after leaving the client's queue, query 16 at a time at first. That limit
+grows to 128, and starts again whenever three operators advise a delay above 120 ms. A lookup that has used half of its timeout always
+has the higher limit. Both apply to each 75 ms of the round trip, up to 600 ms.
+
+### Order of results
+
+An operation that the floor could starve has a *reservation*: results that verify later wait for it, until 1/32 of their own
+timeout remains. A search always has one. A lookup takes one when five operators fail to serve it a version, or when it is overtaken
+after 2 s. A reservation lapses if its operation is not polled.
+
+A result that has waited for over 2 s also waits for the lookups that have begun to await a lagging operator meanwhile, and so on until one
+wait is shorter. A search restarts if the floor has passed its version.
+
+Once a result stops waiting, so do all at lower versions. They return one version at a time, each after an update of the stored floor.
+A result waits for lower ones that have verified until at most 2 s after its own timeout.
+While a result has waited for over 200 ms, new lookups and searches use the highest waiting version, until the floor reaches it or for 5 s.
+As many operators must serve it as serve the newest.
+
+Processes and tabs that share a floor read each other's reservations every 25 ms. A client exports them only after another has
+overtaken it or has exported its own, and only while five operators have replied within 5 s. An export lapses after 5 s.
+A lookup then takes a reservation when its second attempt is
+overtaken, and a result also waits up to 15 s for the overtaken client's other lookups. The order rests on the stored floor alone, so
+a lost export costs only a repetition.
+
+A client of release 0.3.0, or with a custom store that lacks `exchangeReservations`, waits for nobody. For 5 s after such a client has
+overtaken an operation, no result waits for a reservation of its own client, and no deadline allows for suspensions. A slow search
+beside it can time out.
