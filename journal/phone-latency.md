@@ -184,3 +184,18 @@ about 1 s into the third stage, kept them off without flapping, and turned them 
 - `net.ipv4.tcp_slow_start_after_idle = 0` on the relay. By calculation a tap gains 75 ms on the slow link and 50 ms on the fast one, which would meet that target. The emulated link keeps Linux's default.
 - The view in the page's reply, which would save a round trip if the keys and the directory are cached.
 - A renderer in two parts. Plain text would gain about 0.1 s, and Markdown and HTML would lose more.
+
+## Rules and constants of release 0.4.0
+
+### Three masks early
+
+| Rule | Enforced by |
+|---|---|
+| The masks are completed once. A second completion would reveal both rows | A type that cannot be copied or stored, and that the next lookup or search consumes. It is never part of a session |
+| They leave after the page's load, and behind every search's queries, whatever its term | The network worker, which never sees a result. The ranking could delay them on a shared core, so it starts only when their reply has begun, or when they have been cancelled after at least 1.5 s |
+| They are used for at most 20 s, on the monotonic and on the wall clock | The completion. With the lease of 30 s, that keeps the 60 s of [P3](../docs/threat-model.md#p3-durability-and-freshness) |
+| A new root document or a higher floor discards them | The completion |
+| After a failure, a wrong answer or at least 1.5 s of silence, ordinary attempts follow with new masks | The state machine |
+
+A view advises against early masks while the relay sheds lookups or the third-largest backlog is 30% or more, and for 30 s afterwards.
+The prepared operation then sends five masks, and still reuses the view for 20 s. Native clients send no masks early.

@@ -60,3 +60,20 @@ to three relays and then five operators. A client now extends its timeouts for s
 
 The first run lost 0.7 cores to other tenants and the second 0.2, so this does not isolate the gain. A generator that is offered more than it can send still
 builds a queue of 10 s, which drains slowly. This scenario therefore needs generators that are sized for the direct path.
+
+## Rules and constants of release 0.4.0
+
+### Retries and the fallback
+
+Everything in a view is verified or is only advice, and nothing that a client sends depends on the key. At each relay, a client makes
+at most two quorum attempts and three full ones. After a failure it takes the candidates oldest first.
+
+It leaves a relay that is unreachable, invalid, silent for 1 to 3 s (10 s if it reports slow operators), below the floor for 1.5 s, or without five operators. After the
+last relay, or half of its timeout, it contacts the operators directly, who then see its address. With `direct_fallback = false` in
+`client.toml`, it refuses the lookup as `unavailable` instead, and gives each relay at most half of the remaining time while another works.
+A search also leaves a relay that has made it restart four times. A client whose own timers fire late extends the timeouts for silence by eight times that delay.
+
+After `overloaded` or HTTP status 429, the client sends that relay nothing until the stated time, for at most 10 s. It turns to
+another relay, and refuses the lookup if that one is overloaded too or if no other works. An overload thus costs at most two refused requests for a lookup.
+A direct lookup costs operators several times as much, so overload must not send every reader there. A relay that only refuses must
+not block a reader either. The client therefore goes direct with a probability that grows by 1/32 with each consecutive refusal.

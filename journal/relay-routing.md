@@ -83,3 +83,53 @@ uses one fixed nonce so that today's client can check its answers, which would b
 The CPU time is equal within 3%, and the straight way is about 15 ms faster for each pass. It triples the relay's traffic to the operators,
 and egress costs far more than cores. Every client would also need each operator's number of shards, and a nonce for each. Without shards
 the operators' I/O takes 0.61 ms, so an operator should shard only if one host's pass is too long.
+
+## Rules and constants of release 0.4.0
+
+### What the relay decides
+
+| Event | The relay |
+|---|---|
+| A query arrives | Forwards it only if each of its operators has a replica with *credit*. It fills unsharded replicas in the order of their addresses, and among those in use prefers the one with the least delay |
+| An operator has a longer queue than the others | Gives it a *penalty* in the view, so that readers leave it out more often |
+| A replica answers a later query first | Resends the earlier one. Resends are limited to a tenth of the queries |
+| A reply is late by the link's measured latency, or twice that if later ones are late too | Resends the query, to another replica if there is one |
+| A link has had no heartbeat for 100 ms, or none that confirms a new request | Resends its open queries, and avoids it for all readers |
+| That lasts for 500 ms | Counts the replica as down, and fails its queries even if no other quorum exists, so that readers go direct |
+| The third-slowest operator has a query that is a second old | Reports slow operators in its view for 30 s. Readers then wait 10 s for a query instead of 2.5 s, and send no masks early |
+| The relay itself resumes from a pause of 2.5 s or more | Fails the queries of the first 300 ms without forwarding them, since most have no reader any more. The other readers repeat theirs |
+| An operator takes four times as long as the third answer, and 300 ms more | Reports it as failed if another quorum exists, and avoids it for 1 to 32 s |
+| An operator refuses or ignores one of its [own lookups](../docs/relay.md#liars) | Avoids it for 1 to 32 s |
+| One of those does not verify | Audits the answers, and advises readers to avoid the liars for 1 to 16 minutes |
+
+### Overload
+
+A scan server reports the backlog of its relayed queries, and grants its links as much credit as it answers in `max_backlog_ms`. It
+sheds direct lookups first, so they cannot starve relayed ones. If the age of a link's queries shows a larger backlog, the relay uses that.
+
+The relay runs the scan servers' [load controller](../docs/architecture.md#overload) on its own delays and on the third-largest backlog, where an
+operator that is down counts as the largest. Two operators therefore cannot make it shed. At a rate that it has recently served,
+it sheds only after the delay has lasted for a second. A pause of the relay extends that second by its own duration, up to 5 s.
+
+| Shed | How |
+|---|---|
+| A new reader | Status 429 for its first request, before it has downloaded or sealed anything |
+| The same, while the relay's own work saturates its threads or its link | A reset before the handshake. To a browser that is a dead relay, so it goes direct |
+| A connected reader | `overloaded` |
+| Any query, while three operators lack credit or are down, or the relay's memory is full | `overloaded`. Until the relay sheds, the query first waits up to a second for credit. A silent replica without credit counts as failed instead, so readers go direct |
+
+The requests of full queries that wait for one operator may hold an eighth of that memory, which clients share like the whole.
+
+### Liars
+
+A relay cannot check a reader's answers, so it imitates some queries with lookups of its own, for random rows. They have the version,
+quorum and size of the reader's query, and follow it after a random delay. It imitates one query in 256, and up to ten a second while
+readers' queries fail or are full ones.
+
+If such a row does not verify, the relay asks all seven operators for the answers to its five masks. Correct answers lie on a line that
+any four determine. It names the operators that contradict that line or their own first answer, or else the one or two members that did
+not confirm theirs. This is only advice: readers still verify everything, and use a named operator if they need it. Such a quorum
+probably ends in a full query, so the relay prefers even a slow operator, and waits a second for it before it reports it as failed.
+
+Full queries multiply the load until the liars are known. When one arrives, the relay therefore also sends one random share to all seven
+operators, and names those that are off the line. It runs one such comparison and one audit at a time.
