@@ -43,3 +43,19 @@ draft's transfer use the same share, and their own gain has not been measured.
   from 178 to 93, and the release took 54 s instead of 21.
 - I had expected a release of the production table to take 177 s, as it once did. A run that I stopped early made 2.8 versions a second. At 400 records
   each, that extrapolates to six minutes before any throttling.
+
+## Rules and constants of release 0.4.0
+
+### Pacing
+
+The operators' load scales the bulk rate by a *share* of 10% to 100%. Twice a second, a scan server halves its share if over 5% of its
+queries were slow, and otherwise adds three points. A query is slow if it takes one [target pass](../docs/architecture.md#scan-pacing) longer than both that
+pass and the server's lowest mean of the last 10 to 20 minutes: usually 80 ms.
+
+| Who | Uses | For |
+|---|---|---|
+| A scan server | Its own share | Loading a relayout's draft |
+| A mirror | The lowest share of its scan servers | Downloading the draft |
+| The leader | The third-lowest share of the operators, so that two cannot slow it | Bulk requests |
+
+A draft moves at full speed with a share of 100%, and at about 20 MB/s with 10%.

@@ -147,3 +147,13 @@ records. What remains is the second plan and the application of one version by e
 bytes. The second plan could reuse the trial's rows, and a lower compression level for rewritten lists would shorten
 trials. A relayout's switch still pauses edits while it applies its tail. A restore uses the import's parts, and was not
 measured.
+
+## Rules and constants of release 0.4.0
+
+### Pacing
+
+The leader computes the search index changes of bulk requests in the background, and commits small requests meanwhile. A
+small request thus waits only while the nodes apply one bulk version, and may be committed before a bulk request that
+arrived earlier. Preconditions are checked at the commit. `tpir import` and `tpir revert` keep their versions small. A
+request to the edit API is never split, so send a few hundred titles at a time if other editors must not wait. If one times out
+while the leader computes its changes, a retry with the same `Idempotency-Key` takes them over.

@@ -48,3 +48,14 @@ leases, and the other one applies only to the highest version.
 
 A snapshot does not resume, and one damaged row costs a whole download. Sending only the rows whose leaves differ would
 fix both, and would stop a liar from wasting a transfer by ending it just before the last frame.
+
+## Rules and constants of release 0.4.0
+
+### Untrusted sources
+
+A second source sends the same versions only if the first has stalled for 1 s or taken 8 s (0.3 s and
+2 s for a mirror). One snapshot is downloaded at a time, so when no publisher is reachable, each liar can delay a
+rebuild by one slow transfer: about 9 minutes for 8 GB. `tpir_mirror_pull_failures_total` counts failed or rejected replies.
+
+A snapshot keeps its source from reusing disk space. The source ends it once [R bytes](../docs/configuration.md#disk-space) have been
+written meanwhile, or up to T + R if its disk has room to spare.

@@ -55,3 +55,24 @@ disks with old publishers did not finish within a minute, so CI checks three, wh
   that version is more than 100 ahead.
 - No command extracts the lost edits from a superseded table.
 - The second copy of a mark on another host would also cover restored hosts.
+
+## Rules and constants of release 0.4.0
+
+### A new leader's comparison with the mirrors
+
+| The leader's head | Mirrors |
+|---|---|
+| Is the newest version in the Raft log, a replica's complete mark confirms it, and at least half the replicas show complete marks | Any five, so lost mirror disks cannot stop edits |
+| The same, but the leader has seen no other leader since its start | Five, of which three have intact disks, or all seven. A table without edits, or without one since a key retirement, needs any five. |
+| Is the newest version in the Raft log, but without such marks | Five with intact disks, or all seven |
+| Is not in the Raft log, or any node shows a newer signed manifest | All seven, or the owner's [override](../docs/runbook.md#recover-the-publisher) |
+
+The override is also needed if three mirrors have held a newer version, or a node shows its signed acknowledgment,
+and no mirror can deliver it.
+
+The leader adopts a mirror's newer version only if the replicas' files show a loss: its head is not the Raft log's newest
+version, a replica's mark is above it, or most marks are incomplete. Otherwise that version is
+[forged](../docs/runbook.md#if-versions-were-forged), or every replica's volume was [rolled back](../docs/runbook.md#replace-a-disk). The
+leader then neither adopts nor signs, and logs `edits wait for the owner`.
+
+A leader compares again when a replica starts while no majority confirms its term, since restored replicas may have forgotten a later one. If its lease has expired, it also steps down, so that the replicas elect a leader as soon as a majority has joined.

@@ -51,3 +51,12 @@ have left, or every majority includes one that has not, to which the leader tran
 | Comparing the group's size or members with the mirror's list | One replica of three listed may be a reduction or a pending growth (F763). Sizes also miss replacements (F761) |
 | Intersecting the stated addresses | Replicas and mirrors may reach one replica at different addresses |
 | A ballot for each leader | An fsync on five mirrors in every failover, and a leader of 0.3.0 has none |
+
+## Rules and constants of release 0.4.0
+
+### Receipts and acknowledgments
+
+A mirror sends receipts to one publisher group, which it records in a `.publishers` file beside its high-water mark. Each publisher
+states the size and a hash of its `publishers`. The mirror moves to another group once half of the recorded one's replicas state
+another, or all that it still lists. In the second case, it first lets its receipts expire. Removed replicas that keep running thus
+never acknowledge edits beside the new group.

@@ -55,3 +55,13 @@ edit, or a liar, now costs one empty version.
 Credentials in the Raft state would vanish with the disks, and an old backup would undo a revocation. Signed tokens
 with a revocation list cannot list the editors. Token hashes are therefore records of the table. The cost is that editor
 names are public.
+
+## Rules and constants of release 0.4.0
+
+### Epochs
+
+Only a table's first leader skips this step: the Raft log has no version, a replica's mark is version 1, and no mirror
+reports an intact disk. After an override, the epoch's number is the Unix time in milliseconds, which exceeds whatever
+the missing mirrors hold.
+
+Before a new group's first edit, its leader waits up to 3 s for the other replicas to complete their high-water marks.

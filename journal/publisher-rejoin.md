@@ -49,3 +49,11 @@ I took `ensure_linearizable` as proof that a session starts on the final head. I
 fault harness (seed 58) damaged a leader's table while a proposal was uncommitted. The next session, in the same term,
 proposed on the old head. Both entries committed, and no replica could ever apply the second. A session now starts by
 committing a blank entry. The in-process test of this path did not hit the race on the old code in six runs.
+
+## Rules and constants of release 0.4.0
+
+### Failures
+
+**Table versions order Raft logs,** since terms and indices recur after a recovery. A log that ends below a version
+which another replica has committed cannot lead that replica, and is replaced by its checkpoint. So is a log that the
+leader's does not continue. The replica keeps running, and keeps its table and history.

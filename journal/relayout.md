@@ -100,3 +100,15 @@ time that a distribution may take, so the pause follows the time in which the st
 
 Two of the old binary's refusals fell into one second of the build, which has not changed. Left undone: faulting a draft's
 pages in on another thread than the scan's.
+
+## Rules and constants of release 0.4.0
+
+### Relayout steps
+
+A node without the draft takes a snapshot. A new leader discards a draft that no committed version uses, and the command
+then starts again.
+
+If every replica loses the draft before it has applied a committed switch, the next leader continues in the old layout once all
+seven mirrors show that they lack that version. A switch holds no edit.
+
+A scan server that lacks the memory for the current layout is awaited only if its operator has no other replica of a shard.

@@ -66,3 +66,14 @@ none of 941 lookups and 726 edits.
 - A new leader gives each mirror 2 s. If every publisher and three mirrors are rolled back block by block, a mirror
   that needs longer for a TLS handshake counts as unreachable.
 - Beside publishers of df4192e there are no acknowledgments and no offers, so the publishers should be upgraded first.
+
+## Rules and constants of release 0.4.0
+
+### When a mirror reports a head
+
+Without a leader, it first waits 4.4 s for its earlier receipts to expire, and until every source has replied or timed
+out. It keeps asking those that timed out until a leader confirms its head. If one then shows an acknowledgment above
+that head, the mirror withdraws the head and its scan servers' leases at once.
+
+A disk becomes *intact* when the mirror has caught up. It is not intact while it is behind the high-water mark or a
+scan server, or while the mark is incomplete. An erased or damaged table beside a complete mark is thus merely an old one.

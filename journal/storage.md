@@ -75,3 +75,17 @@ at 100,000 records (three mirrors each, same cluster). It was not measured again
 - The write buffer is half the cache. Loads in one large transaction wrote twice the file's size, presumably because
   spilled pages are written again with their checksums.
 - Dropping a `Database` invalidates its read transactions, so each view keeps the database alive.
+
+## Rules and constants of release 0.4.0
+
+### The data directory
+
+A commit writes only the version's patches, which are merged into the segments in the background. A node that
+lags commits up to 64 versions at once, so a slow fsync does not limit its rate. A snapshot is refused
+without room for one more copy of the records. [Disk space](../docs/configuration.md#disk-space) has each node's needs.
+
+### Disk faults
+
+A publisher also checks 2.5 MB/s of `history.redb`. It exits if it finds that file or `raft.redb` damaged, and
+its next start copies what they held from the other replicas. It keeps a damaged history and retries it, until the copy has no
+gap or needs the space. If it opens again and a copy would not fit, the replica moves it back and exits. While a new file cannot be read either, the start fails and replaces nothing.

@@ -90,3 +90,17 @@ connection, so a refused sender cannot disturb the heartbeats. A reply of 0.3.1 
 ## Cost
 
 One name resolution a second for each connection in use that has a name. One file read and one handshake for each request of an unknown process.
+
+## Rules and constants of release 0.4.0
+
+### Failures
+
+**A replica is the process at its address.** Every Raft request names its sender's index, its sender's process and its
+target. The receiver calls back once, and refuses a sender that it does not reach at that index's address. A process with
+a wrong `replica_index` thus never joins, and logs why. Replicas must be able to connect to each other in both directions.
+Once another process has taken an index, the requests and replies of the former one never count again. If the deployment
+file has a new address for a replica, the others switch to it when that replica calls from there, without a restart.
+
+**A stale name costs only time.** On every link between nodes, and from an editor, a connection in use is replaced within a
+second after its name has moved to other addresses. It is replaced at once after status 421, with which a node refuses a
+request for another replica or table, or after status 404.
