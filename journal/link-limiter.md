@@ -67,3 +67,12 @@ rate for a few seconds at a time (from reading the code).
 
 - That a small table on a slow link stands for a large table on a fast one.
 - That BBR's periodic probing was a queue. It inflates the p99 of a generator with few connections; use `--threads 32`.
+
+## Rules and constants of release 0.4.0
+
+### Overload
+
+When many clients retransmit at once, or their round trips all grow by 60% of `max_backlog_ms`,
+the server paces its replies just below the rate that its link delivered. The
+excess then waits where the controller sees it. Clients choose their
+own priority, so these rules are no defence against a flood.

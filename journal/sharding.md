@@ -73,3 +73,15 @@ Column shards, and as few as memory and pass time allow.
 
 I/O CPU time was expected to follow bytes. On loopback it follows the number of messages: 16 row shards move 2.1 times
 the bytes of 16 column shards for 1.1 times the CPU time.
+
+## Rules and constants of release 0.4.0
+
+### Shards and replicas
+
+An operator's servers find each other through heartbeats, starting from every address of `seed_addresses`. A server claims
+only the versions that some replica of every shard serves. Clients and servers draw replicas by measured capacity. A slow
+replica forwards its excess queries, which also balances browsers.
+
+Before it loads or grows a matrix, a server compares the size with the memory that its host, control group and resource limits
+leave. If the matrix does not fit, the server logs both sizes and stays up, unready. It still loads a relayout's draft, so a
+smaller layout brings it back.
