@@ -98,3 +98,13 @@ It hung once, and the cause is still unknown. A relay that closed or reset conne
   the relay in its own process, all 8 exited, after 924 lookups.
 
 Node's open issue 54918, a deadlock at shutdown, is a candidate. If it recurs, take the stacks with gdb before ending it.
+
+## Rules and constants of release 0.4.0
+
+### Concurrency
+
+Up to 1,024 operations of a client run at once, and
+share a deadline; the others wait within their timeout, and yield to newer ones after half of it. A browser starts 32 at a time,
+and another whenever one has three replies or has run for 1 s. Operators
+can still time the application's own work before its next call. If a worker fails, the running operations reject, and the
+next one starts new workers with the client's floor and root documents.

@@ -145,3 +145,33 @@ All files are in `web/test`. The layout, values and neighbours tests now draw wi
 | navigation: links labelled phone numbers, and no dose or identifier | navigation: links the URLs of a JSON record, and no bare number |
 
 F886 and F894 are the first two `ALIGNED_TEXTS` of `page-text.test.ts`, F977 is the third, and F892 is the first of `SHARED_COLUMNS`. F895 and F976 are vectors.
+
+## Rules and constants of release 0.4.0
+
+### Record content
+
+| Format | Shown as |
+|---|---|
+| `markdown` | CommonMark with GitHub's tables, strikethrough, task lists, footnotes, alerts and bare URLs. Inline HTML is as below, but a tag that HTML lacks, one with bare words (`<a year and weight >`), or an unclosed one such as `<b>` or `<title>`, is text. So is a definition that nothing uses and that has no URL or path (`[Adults]: 500mg`). YAML front matter is hidden if every key starts with a lower-case ASCII letter. To keep doses whole, a delimiter between digits (`2*5 ml`), one asterisk between a word and a digit (`5 mg*3`) and a single tilde are text, list numbers stay as written, and a row keeps the cells that it has beyond its header. |
+| `html` | Its structural elements, sanitized by DOMPurify. Scripts and comments are dropped, [some CSS](../docs/browser.md#css-in-a-record) is kept, and a button is its boxed text. A notice replaces other form controls, embedded media, SVG, MathML, icons, and the text after a tag or comment that does not end. It includes any `aria-label` or `title`. |
+| `text` | Every character as stored. Paragraphs whose lines have tabs or runs of spaces of any kind get a fixed-width font, in which only a row's last cell wraps. A tab advances to the next stop, every eight columns, if that aligns all rows with tabs, no other line has columns of spaces, and either all or none of them start with a bullet or a label such as `Limit:`. Otherwise the tabs have two readings: each row is a box, in which each tab shows as `⇥` and starts a line. Use a Markdown table for a spreadsheet's cells. |
+| `json` | Labelled fields in the source's order, with numbers, and the case of labels, as written. A string is text, or a link if it is one URL. |
+| None | `json` if it is a JSON object or array, and otherwise `text` |
+
+A value that is not UTF-8 is a file to save. Invalid JSON, and Markdown nested over 16 lists deep, are text. A first heading that repeats the
+title is left out. A record without a title shows its only highest heading as one, or else its key.
+
+- **Styles.** A record's own CSS is checked against a [closed allow-list](../docs/browser.md#css-in-a-record). Where a style or class changes between two digits
+  of a number, or inside its unit, the page shows `�`, unless it is a superscript, subscript or strike-through.
+- **Absent styles.** An element with a class that no `<style>` of the record names gets a dotted frame, and a notice above the guide says that it may be
+  meant as crossed out, hidden, moved or with other symbols. An empty one may be an icon, so it also has a notice. The frame also surrounds a whole record that links to or imports a sheet, other than one of Google Fonts. Put the rules that change a meaning in the record.
+  The rule `[class]{}` declares that no other class has one. `tpir import --style-sheet FILE` appends such a sheet to each row that is declared as HTML.
+- **Columns and gaps in HTML.** If several lines have fields that tabs or runs of no-break spaces separate, they get a frame. Where the record's runs differ in length, those lines keep
+  every space and scroll together, as on a wide screen, and only a line's last field wraps. With tabs, with runs that are all alike, or with a gap after over 80 characters of prose,
+  each field gets its own line after a `⇥` for each tab. Neither form knows the author's tab stops, so use a table instead.
+  Where several cells of a row have several lines, each line stays beside the same line of the others; they get a frame instead if their lengths differ and one has an empty line. A margin, position or box that sets text apart becomes a wide space or a line break.
+- **Width.** No line breaks inside a number such as `50 000` or `1 1/2`. No cell leaves its row or its column. A table or fixed-width rows that are wider than the screen
+  shrink by up to a quarter, and then scroll below a notice. A narrow first column of a table stays in view, and a cell is blurred while only a part of it is in view.
+  In a cell that is wider than the screen, the word at the edge is.
+- **Invisible characters.** CR, VT, FF, U+0085, U+2028 and U+2029 break a line. A soft hyphen is drawn unless it is between two letters. Other
+  control characters, and invisible characters between digits, show as `�`.

@@ -73,3 +73,14 @@ A bundler moves the package's scripts away from its worker and its module.
 
 Before the change, the development servers of Vite 5.4, 6.4 and 7.3 failed, and that of 8.4 worked. All four work now, and all four production builds worked before and after. The test uses Vite 7 because it can fail.
 The archive has the module twice, so the test's limit of 280 KB now applies to the compressed production build.
+
+## Rules and constants of release 0.4.0
+
+### Node.js
+
+It reads no file of the package, so an application can bundle it as ESM or CommonJS, which adds about
+800 KB.
+
+If a connection with an open request receives nothing for 250 ms, the Node.js client pings it, and later opens a second one. It closes the
+first only if the second answers sooner. A lookup thereby takes about 1 s after a NAT has forgotten its connections, and a slow link or a paused
+server loses no request. A browser manages its connections itself.

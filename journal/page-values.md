@@ -40,3 +40,10 @@ Parsing, rendering and layout in Chromium at 390 pixels; median of five, on a sh
 | One Arabic line of 62 KB with 2,200 doses | 138 ms | 267 ms |
 
 The compressed script grew from 47.1 to 50.2 KB.
+
+## Rules and constants of release 0.4.0
+
+### Right-to-left text
+
+So does a phone number of seven or more digits, if it has three groups or starts with `+` or `0`.
+  A directional mark, or the edge of an element with a direction, has no effect inside such a value unless a space is beside it.

@@ -199,3 +199,22 @@ about 1 s into the third stage, kept them off without flapping, and turned them 
 
 A view advises against early masks while the relay sheds lookups or the third-largest backlog is 30% or more, and for 30 s afterwards.
 The prepared operation then sends five masks, and still reuses the view for 20 s. Native clients send no masks early.
+
+### Loading
+
+The page starts its downloads while it is being parsed, in the order in which it needs them. They depend on whether the visit follows a
+[link](../docs/browsing.md#sharing-clearing-and-printing), and never on a key, a term or a record.
+
+| Order | A link to a guide | Any other visit |
+|---|---|---|
+| 1 | The script, the lookup module, the origin's time and the relay's view | The same |
+| 2 | The operators' keys, and the records' directory, during which the [query starts to upload](../docs/relay.md#a-query-that-starts-early) | The keys, and the index's directory, dictionary and public page |
+| 3 | The renderer and the dictionary | The renderer |
+| 4 | The deferred code and the search module, once the row has arrived | The deferred code, the search module, [three masks](../docs/relay.md#three-masks-early) of a search, and the records' metadata |
+
+The *deferred code* is the part of the lookup module that a first lookup through a working relay does not run, such as the direct path, the full query and
+a change of root document. A lookup that needs it sooner waits for it, and fails if the page's origin does not deliver it. A page without relays requests it at the start.
+
+The queries of every search are followed by three masks of a lookup, so the guide that a reader taps may be up to 20 s older
+than the tap. If a relay [serves the page](../docs/deployment.md#the-page-on-a-relay), all of this uses one connection, and the reply for the page
+names the keys and the directory in its `Server-Timing` header, which saves a round trip.

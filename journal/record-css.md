@@ -80,3 +80,22 @@ their widths in the page's proportional font, and their lines do not wrap. These
 An export whose spaces do not match its author's tab stops is still misaligned, as it is in any browser.
 
 The differential test gives its reference another symbol in place of such an asterisk, and its documents now always use their footnote.
+
+## Rules and constants of release 0.4.0
+
+### CSS in a record
+
+| CSS | Result |
+|---|---|
+| Superscript, subscript, lines through or beside text, bold, italics, `white-space`, `direction`, a named `list-style-type` | Kept. The Symbol font, and the common marks of Wingdings, are converted |
+| Strings and `attr()` in `::before`, `::after` and `::marker`, and `counter()` in `::before` as Google Docs uses it | Inserted as text |
+| Colours, borders and indentation | Kept in the page's own shades and sizes. Links and table borders keep the page's |
+| `display: none`, `visibility: hidden`, an opacity or font size of 0, transparent text, a closed `<dialog>` | A notice replaces the content |
+| [Known text fonts](../web/src/renderer/text-fonts.ts), readable sizes, spacing, alignment, `text-transform`, and rules for print, dark mode or states such as `:hover` | Dropped |
+| Anything else, such as a grid, a float, a position, any other counter, a background image, a web font, any other font, faint text, or `var()` in a kept property | A dotted frame around the element, and a notice above the guide |
+
+A rule that depends on the device, is nested, or uses `@layer`, `:is`, `:where` or `:has` also causes a frame if it would change anything
+that is kept, other than indentation. `tpir preview` lists the CSS that caused each frame below the notice. `put` and `import` do not check CSS.
+
+An unknown font may draw other characters than the stored ones, so its text gets a frame, also if it is only a fallback. So does a private-use character in any named font.
+If your own font has the Unicode encoding, declare that with `@font-face{font-family:"My Font";src:local(Arial)}`, in the record or through `tpir import --style-sheet`.
