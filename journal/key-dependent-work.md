@@ -93,3 +93,9 @@ a busy host, and terms in random order. They include 40 ms that a proxy added.
 
 A pool of its own for this work would still carry one term into the next deadline. Closing before the floor is stored would have fixed only the command line.
 The last step under `accepts_late_results` stays on the pool, since it has no deadline. `tpir get` does no key-dependent work before its close.
+
+## Rules and constants of release 0.4.0
+
+### Timing
+
+A native client starts a new thread each time, because the scheduler would delay a reused one by its earlier work.

@@ -166,3 +166,37 @@ unchanged, and that the test now requires `is_approximate`.
 A relayout builds only the publisher's own revision, so the first one after an upgrade needs every publisher to report it. Until
 then, the leader scans the index once in each term to learn which lists have each record, and removes postings from those. It adds
 only postings that an earlier publisher can remove too, and marks the index as incomplete.
+
+### Matching
+
+Text is split into *tokens* at Unicode's word boundaries. A token keeps an attached sign (`O-`, `HIV+`, `-6`, `<12`, and the
+`-19` of `COVID-19`) and the separators between its digits (`2.5`, `4/6/8`, `2 500`). A token with a digit or a sign equals only
+the same token, after these normalisations:
+
+- Each script's digits, and each kind of dash, comparison, slash and colon, are the same. `O-ve` and `O(-)` are `O-`. A long dash
+  is a sign only between a space and a digit.
+- `2,5` and `2.50` are `2.5`. Three decimals are left alone, because `2,500` and `2.500` have two readings.
+- A common unit belongs to its number with or without a space, and `µg` is `mcg`. `5` matches `5 mg`, but `5 ml` does not.
+
+A hit is *exact* if its title or keywords have every typed token, or for a plain word an English inflection of it, and negate
+it only as the term does ("non-", "isn't", "sin"; the [list](../crates/core/search/src/token.rs) has the commonest negations of several languages). Numbers that were
+typed in a row must be in that order, a number must have the same fraction (`1 ½`), and a typed arrow or other symbol must be beside
+the same word. The title must not give a typed word another number or sign instead: "Type 1 diabetes under 2" is not exact for
+`type 2 diabetes`, nor "ER negative HER2 positive" for `ER positive`. Every other hit is *approximate*: one with a correction, a longer word or a word of its text, and one for a term with a detached sign (`glasses - 6`).
+
+A dash between a word and a number may be a hyphen or a minus sign, so a typed one is exact only after the same word. So is the
+end of a range (`6个月~2岁`). Before a dose (`mg`, `ml`, `IU`, `毫克` and [similar units](../crates/core/search/src/notation.rs)), such a
+dash only orders equal titles: `布洛芬-200mg` lists "布洛芬200mg" first, as approximate. Before another number it can be a minus sign, so
+`保存-70度` prefers "保存温度-70度" to "保存70度".
+
+After the pins, a record with the typed word, number and sign precedes those that have only something similar. Next come
+the same digits with other separators, the other numeral (`II` for `2`), and "negative" or "positive" for a sign. They are approximate
+unless a [synonym](../docs/client.md#synonyms-and-pins) makes them equal, as the starter rules do for `O negative` and `O-`.
+
+### Synonyms and pins
+
+A phrase matches in any case, inflection and punctuation, but not as the unit of a number ("10 kms"). In a term's first 48 tokens, a phrase with two content words
+also matches in any order, and across [English fillers](../crates/core/search/src/reordering.rs): `racing heart` matches "my heart is racing". No number, sign or negated
+word is moved or skipped. Such a match selects pins, but it replaces a synonym only in a term without another, and makes no hit exact. Pins are matched in the first
+and the last 2 KiB of a term, and everything else in its first 1 KiB. A term of over four words, counting those of its synonyms,
+may rank only the fetched titles that have most of them.
