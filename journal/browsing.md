@@ -84,3 +84,22 @@ A model that had not written these features used them in both browsers.
 | A position that was accurate to 150 km gave "4.1 mi" | The same lookup, and no list if the accuracy is worse than 5 km | No lookup, which would show operators the accuracy. A warning above the wrong list |
 | A clinic at the centre of its postcode was "0.0 mi" away | Its postcode, and a rounded distance from one unit on | "≈0.0 mi", which still claims that the clinic is next door |
 | ZIP codes lost their leading zero in a spreadsheet | A refusal, until `--postcode-digits` declares the length | A warning, which leaves those readers without a list |
+
+## Rules and constants of release 0.4.0
+
+### Nearby clinics
+
+| File | Fields |
+|---|---|
+| Clinics | A key and a name as for `import`, `latitude` and `longitude`, and optionally `town` and `phone`. `--help` has the options for other names. |
+| Postcodes | `postcode`, `latitude` and `longitude`, or the three names of `--postcodes-fields` |
+
+Both files are read as by [`import`](../docs/editing.md#import). `--encoding`, `--delimiter`, `--field-names` and its other options for a file's syntax describe the clinics, and
+`--postcodes-encoding`, `--postcodes-field-names` and so on describe the postcodes. Coordinates are decimal degrees, and `0, 0` counts as none. A clinic without a position
+stops the command, unless you pass `--skip-unlocated`.
+
+| Option | Declares |
+|---|---|
+| `--phone-format '+1 ### ### ####'` | The format of one whole phone number, in which `#` is any digit. Repeat it for other formats. Only a cell that matches one exactly, and has no `(0` after a country code, becomes a link. The others stay text, and a warning counts them. |
+| `--postcode-digits 5` | The length of a numeric postcode. It restores the zeros that a spreadsheet removed (`1001` becomes `01001`), and locates a clinic's `36303-1234` at `36303`. Without it, numeric postcodes of several lengths are refused, but a file in which all have lost a zero is not. `1` adds no zeros. |
+| `--postcode-field zip` | The postcode whose centre stands in for a clinic's missing coordinates. A list shows that postcode, and a rounded distance such as `≈ 4 mi`, or none below one unit. The page explains this. |
