@@ -61,3 +61,34 @@ on a 32-vCPU AMD EPYC host at a load average near 25.
 
 The differences are within the noise. The 225 MB table as an indented JSON array took 4.5 to 7.1 s, because
 `serde_json` finds each element's end one byte at a time. That was left, since large tables come as JSON Lines.
+
+## Rules and constants of release 0.4.0
+
+### File formats
+
+| Input | How to read it |
+|---|---|
+| UTF-8 | The default |
+| Another encoding | `--encoding` with its WHATWG label: `windows-1252` for Excel's Western "CSV", `utf-16` for its "Unicode Text" |
+| gzip | A name that ends in `.gz` |
+| Standard input or a pipe | `-` or the pipe's path, with `--format` for CSV and TSV |
+
+All but the first are decoded into an unnamed file in `TMPDIR`, and may have up to 32 GiB.
+
+**CSV and TSV.** The header is the first row within 20 lines that names the key field. The delimiter and quoting are
+detected. `--header-line`, `--field-names`, `--delimiter` and `--quoting standard|none` override the detection.
+Without them, a header that names the key field and RFC 4180 quoting win, unless the file suggests another reading:
+
+| Refused | Decided by |
+|---|---|
+| A row with more or fewer cells than the header, even empty ones. Only the header may have extra delimiters at its end. | Correcting the file |
+| A header with no other known name, and a cell in the form of all below it, as `ID` above `NV` and `OR` | `--header-line` or `--field-names` |
+| Quotes around lines that each look like a row, of which most cannot be prose, or of which one cannot and all have the header's width. A word and `, ` look like prose, unless other rows have that space. | `--quoting` |
+| With `--field-names`, several delimiters that fit most rows | `--delimiter` |
+
+Unquoted cells are trimmed, except for a single value field. A row that repeats the header is skipped with a warning, or
+refused if its fields are in another order. A last row with the key `Total` is imported with a warning.
+
+**JSON.** A file has one object per line, or one array of objects; `--array-field results` reads an array inside an
+object. A value that is not a string is stored as its JSON text. The first 100 objects decide the default fields. If a later
+field would replace the selected title or value, the file is refused until options select them.

@@ -53,3 +53,26 @@ turn `correction, import, bad import, revert` into a false conflict; the walk no
 - A deleted key keeps its digests, so the archive is bounded by the keys that the table has ever held. Dropping a key that
   one editor added and deleted was rejected: a feed that had caught up with it would add it again.
 - A feed that catches up with a correction writes nothing, so its next change of that row is reported as a conflict.
+
+## Rules and constants of release 0.4.0
+
+### Corrections
+
+**A write replaces only what its author has seen.** An edit, or a revert, stands unless a newer revert that stands selects
+it. Imports, restores and reverts keep a standing edit and list its key, or refuse, and bring back no reverted edit,
+unless an option or the table below says otherwise. A standing edit's record includes the fields that it carried over, even from a
+reverted edit, whose revert therefore lists it. A record that is edited or reverted while an import runs is kept and listed, whoever did it.
+
+A correction is a standing `put` or `delete`, or another credential's import, since your standing imports last changed that field.
+An import that brings back what a correction wrote, as a restore does, leaves it a correction. An import compares each
+row that would change a field with the records that its corrections replaced:
+
+A row that equals another credential's `put` or import confirms the fields that the file has. The import lists it as
+`confirm` and writes the same record once, so that the history shows that your file has caught up. That hinders no revert.
+A credential's first import of a whole table thus writes every record that others have changed. No file confirms a
+deletion, since a row can be missing for other reasons: adding the record again with a new value is a conflict.
+
+Corrections do not expire. If a field has more than [expiry keeps](../docs/editing.md#durability-and-size), a row that repeats any earlier content
+is a conflict. So is a new value, once that many have expired or the key has had 1,000 contents.
+If the history was [lost](../docs/editing.md#durability-and-size), each row that may undo one is a conflict,
+until your imports have changed that field. Check those rows, and pass the `--accept-gaps-before VERSION` that the error names.

@@ -55,3 +55,24 @@ conflicts with the correction, as it would if the revert had restored the record
 
 The model's `carries_reverted_value` is the runbook's "A put that carried over the value of a reverted import does not bring that value back"
 (F863, in 0.3.1). It replaces one exact expectation with another, and so accepts nothing more.
+
+## Rules and constants of release 0.4.0
+
+### Revert an import
+
+- Each record becomes what its newest standing edit wrote, so the order of reverts does not matter. If that content has
+  expired, the record stays and is listed.
+- A record that was edited later is listed, since that edit may have carried over a field of the import. The revert writes
+  it again unchanged, so that its history shows the revert. If the later edits only put back the record from before the import,
+  it counts as "already as before".
+- Reverts may run beside one another and beside other edits. A record whose edits overtake nine attempts in a row is only
+  listed, and the revert exits with 3 at its end; run it again once they pause.
+- Each credential has its own imports. If several have used an id, add `--editor NAME`.
+- Stop a running import before you revert it. If a revert or its undo is interrupted, run it again. Until then, a restore that
+  would bring back one of its edits is refused, and another revert keeps and lists that record.
+- The revert prints its own id, and `tpir revert revert:release-17` undoes it. If several credentials' imports have that id,
+  or the import was continued and reverted again, the id needs the editor or a run number: `revert:2:release-17@cms`.
+  If two credentials have reverted one import, each revert stands until it is undone.
+  If another credential begins to use the import's id during the revert, the printed id has two parts, joined by a comma.
+- If the history may lack a part of the import, the revert needs `--allow-incomplete`. With an id that you chose, that
+  includes a loss before its first known edit, for as long as the history would have kept the lost requests.

@@ -89,3 +89,12 @@ The first measurements timed the process, and clustered just above whole seconds
 verifies, then waits for the remaining answers, at most until the next whole second since its start, so that its exit
 does not reveal when verification ended. At 12 Mbit/s and 86,592 bytes, the exit followed the value by 49 to 168 ms in
 14 lookups. Measure the time until the output.
+
+## Rules and constants of release 0.4.0
+
+### A fixed row width
+
+`--row-bytes N` fixes the row width, also for growth and later relayouts, until N is 0. Rows are wider only from the put of a
+record that exceeds N until the first relayout after its deletion, or beyond 1,572,864 rows. If many records fill over a third of a row,
+up to half of the matrix stays empty, so that each finds a row. Placement is by hash: one that still finds none, an estimated once in
+1,000 doublings of such a table and more often if records fill over two thirds of a row, widens the rows by an eighth until the next relayout.
