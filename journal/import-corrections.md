@@ -76,3 +76,15 @@ Corrections do not expire. If a field has more than [expiry keeps](../docs/editi
 is a conflict. So is a new value, once that many have expired or the key has had 1,000 contents.
 If the history was [lost](../docs/editing.md#durability-and-size), each row that may undo one is a conflict,
 until your imports have changed that field. Check those rows, and pass the `--accept-gaps-before VERSION` that the error names.
+
+### Restoring an export
+
+Each import since the export has a line. It starts with `overrides` if the restore undoes one of its edits, and otherwise with `later`,
+as for a revert or a `tpir declare`. Then repeat the command without `--dry-run`. Fields edited outside an import since that version are preserved, unless that edit
+was reverted, and so are reverts of older edits. The command refuses to run if the history has a gap since then, or if the
+file has a row that the table did not hold in that version. If the exported record was reverted and the one before it has expired,
+the restore repeats the later edits on the current record and lists it. A deleted one returns only if they wrote its value.
+A put that carried over the value of a reverted import does not bring that value back.
+`--overwrite-corrections` instead restores exactly the export, and
+`tpir revert` undoes either. If the export has no keywords, or no ranks, records keep theirs. Formats and languages return with their
+values, and those that `tpir declare` has set since [stay](../docs/editing.md#formats-and-languages).
