@@ -50,3 +50,26 @@ of that one measurement. The relays' CPU time comes from one benchmark, and its 
 
 One StatefulSet for each node directory keeps the chart free of tpir's settings, and gives each scan server its own address. A scalable set would need an address for each pod, which
 depends on the provider. `kubernetes-validate --strict` and `dockerfile-utils lint` passed once, by hand. No Docker engine, hadolint or kubeconform was available.
+
+## Rules and constants of release 0.4.0
+
+### What apply refuses
+
+`apply` prints which nodes must restart or reload. It keeps keys, valid certificates and data. It changes nothing, and names the cause, if:
+
+- an advertised address is `0.0.0.0` or has an unexpanded variable, or two organisations use one host other than loopback;
+- a public certificate is missing, has expired, or does not suit its key or URL;
+- only some of the organisation's nodes have a loopback host, or `key_directory` is inside a node's directory;
+- a shard has no scan server, or two nodes have one name or listener;
+- a publisher that keeps its address would get another name, or another index in a group of the same size;
+- a node's `config.toml` has been edited, or its deployment file is newer than the given one;
+- a setting is invalid on every host, such as an unknown `scan.kernel`.
+
+The root document and then the line `# Revision: N` tell which deployment file is newer, so keep that comment when you copy the file.
+
+`apply` derives `client.toml` and `client-direct.toml` on every run, and keeps only an edit of `direct_fallback`. After an interrupted run,
+which leaves a file `.incomplete`, it reports every node as changed.
+
+`tpir operator init`, `tpir owner init`, `update` and `set-relays`, and `tpir node create` do single steps of this, with fewer checks. To adopt what they
+made, name its directories in the file. If its operator has `browser_urls`, `node create scan` needs `--public-certificate` and
+`--public-certificate-key`, or `--no-public-certificate`.
