@@ -387,3 +387,22 @@ a wrong, stale, lost or backward result. Seeds 12, 13, 14 and 18 then ran with e
 
 At f958d24, seeds 57-58, 71-82, 101-137 ran with eight cores each. Seed 101 failed on latency. Seven failed through an
 [error of the harness](bugs/harness-history-marker.md), and passed once that was corrected. The other seeds did not run on that commit.
+
+## Rules and constants of release 0.4.0
+
+### Conditions of a schedule
+
+Readers have the default options. A busy host makes a few miss the [decoding deadline](../docs/client.md#timing), so the generator's
+clients may have five such refusals plus one in 20,000 lookups. The edit history must be whole from the last migration or loss of
+a publisher majority.
+
+A schedule fails on a violated promise, an answer that cannot be checked, reused query randomness or a panic, among
+[other conditions](../journal/developer-docs-details.md#fault-harness). Those include timeouts on lookups, edits and recovery.
+Simulated power loss discards unsynced writes. `torn-writes` instead keeps a random part of them, by 512-byte sector, and
+undoes unsynced creations, renamings and deletions; its `--work-directory` must be on tmpfs.
+
+The [random checkers](../reproductions/README.md#the-checkers) add what the harness lacks, such as partitions between scan servers,
+readers in browsers, and the runbook's procedures.
+
+A failed schedule keeps its directory, where `events.log` interleaves the faults with every node's log. Each schedule
+needs up to eight cores; on a smaller host, lower `--jobs` or `--rate`.

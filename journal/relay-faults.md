@@ -77,3 +77,23 @@ After `overloaded` or HTTP status 429, the client sends that relay nothing until
 another relay, and refuses the lookup if that one is overloaded too or if no other works. An overload thus costs at most two refused requests for a lookup.
 A direct lookup costs operators several times as much, so overload must not send every reader there. A relay that only refuses must
 not block a reader either. The client therefore goes direct with a probability that grows by 1/32 with each consecutive refusal.
+
+### What the harness checks through relays
+
+With `--relayed`, the cluster has two relays and the readers use them, with the direct path as their fallback. Lying operators then
+lie on the relays' links too, and an operator that no reader reaches also loses its links. After each episode, a reader without
+the fallback must get an answer. The harness records what the relays see, and opens one operator's shares of each query. A reused
+HPKE context, or a size that varies within one version and kind of query, fails the schedule. Upgrades and migrations start
+from releases without relays, so `--relayed` skips them.
+
+The `relay-*` scenarios, with which the seeds 138 to 155 start, always use relays. A lying relay stands in front of the real ones,
+inside the readers' transport, and the harness then opens every operator's shares.
+
+| The relays | Besides the promises, the harness checks that |
+|---|---|
+| Corrupt replies, stall, stop or lose their links | No lookup is refused |
+| Replay answers, views and sealed queries | No pad repeats, within a search or for a replayed query. It recovers pads by asking for the same answers directly |
+| Swap or forge keys | No query is sealed to a key that its operator has not announced |
+| Collude with three operators, and provoke retries | Both of the above hold, and no share repeats |
+| Withhold a root document | No reader seals to an old key after it has verified the document, or after 120 s |
+| Refuse everything | Readers obey `Retry-After`, few new readers go direct, and one that retries is answered |
