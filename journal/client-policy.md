@@ -61,3 +61,10 @@ verify, of masks or of full answers, shows that the two operators outside it are
 that remains after the last 60 s of such failures; an operator that is down counts as one of the pair. One wrong full answer
 proves it at once. A liar that corrupts only its answers to masks is named only by a client that has seen 15 quorums fail. One [client](../docs/architecture.md#overload)'s reports count for at most a quarter of the rate that
 names a suspect.
+
+### Round trips
+
+A client fetches heads from five random operators along with one operator's metadata, and then sends the attempt. It needs
+one more exchange if the chosen version has another directory. It skips the heads if its statuses are from the last 3 s,
+or 20 s for a search with current index metadata. It adds the other two operators if one of the five fails, is late, sheds the lookup, is a suspect or
+reports a stalled feed.

@@ -80,3 +80,11 @@ Not built: a timer for readers without any sign of their link. A native client c
   so an earlier request would add connections for all of those. A new reader then takes 1 to 3 s, and a connected one without other lookups 10 s.
 - **A full query** is not resent, because its message cannot be marked as a resend.
 - **[F913](bugs/F913-five-resetting-replicas.md)** concerns resets, and needs more connections from a shed reader. The failover rules of `retry.rs` are therefore unchanged.
+
+## Rules and constants of release 0.4.0
+
+### Endpoints
+
+It leaves an
+endpoint that fails, drains or stays silent, and one that lacks a version which three operators have if its feed has stalled
+or the floor needs that version. It moves to the endpoint of a resend only once that has replied. Wrong answers never affect the choice.

@@ -21,3 +21,11 @@ All were decided by reasoning about two liars; the tests in `pinning.rs` replay 
 The cost was that a group's version could be below that of a lookup which started later and returned earlier. The fix of K8 orders a
 group at its end instead: its rounds no longer raise the floor, and a reservation keeps it from starving. A group must finish within
 the operators' 30 s lease.
+
+## Rules and constants of release 0.4.0
+
+### Pinned lookups
+
+The version has expired when three operators claim not to serve it, or when a full query at it fails and some operator
+has refused it. The group then finishes its round, discards its rows and restarts with the next candidate, whatever the
+keys. After seven restarts, a group older than the lookup timeout is refused as `timed_out`.
