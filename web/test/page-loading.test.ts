@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
+import type { IncomingMessage, ServerResponse } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -11,11 +12,12 @@ import { type ClientConfig, loadConfig } from "tpir-client/node";
 import { DecoderService } from "../src/workers/decoder-service.js";
 import { FetchTransport } from "../src/workers/fetch-transport.js";
 import { initSync } from "../wasm/tpir_wasm.js";
+import type { BrowserName } from "./support/browser.js";
 import { servePage, TestCluster } from "./support/cluster.js";
 import { describeInBrowsers } from "./support/deployment.js";
 import { Reader } from "./support/reader.js";
 import { KIDNEY_GUIDE, RECORDS } from "./support/records.js";
-import { startServer, type TestServer, waitUntil } from "./support/server.js";
+import { type Certificate, createCertificate, startServer, waitUntil } from "./support/server.js";
 import { startWorkerServices } from "./support/worker-services.js";
 
 const VIEW_PATH = "/v1/relay/view";
@@ -26,6 +28,12 @@ const ANSWER_OUTCOME_INDEX = 0;
 /** An offset inside the sum of a quorum's answers, behind its five nonces. */
 const ANSWER_SUM_OFFSET = 100;
 const MAX_FORWARDING_ATTEMPT_COUNT = 40;
+/** HTTP/2 forbids these. */
+const HTTP1_HEADERS = ["connection", "keep-alive", "transfer-encoding"];
+const QUORUM_SIZE = 5;
+const EARLY_MASK_COUNT = 3;
+/** A text, a record in another row, a binary record and no record. */
+const LINK_KEYS = [KIDNEY_GUIDE.key, "guide/paracetamol", "binary", "absent"];
 /** Their common text gives the table a dictionary. */
 const SIMILAR_RECORDS = Array.from({ length: 2000 }, (_, index) => ({
   key: `similar/${index}`,
@@ -38,10 +46,24 @@ interface SeenRequest {
   body: Buffer<ArrayBuffer>;
 }
 
+/** A query whose headers have arrived. `request.body` has the bytes so far. */
+interface Upload {
+  request: SeenRequest;
+  isStreamed: boolean;
+  response: ServerResponse;
+}
+
+interface Origin {
+  url: string;
+  config: ClientConfig;
+  stop(): void;
+}
+
 let cluster: TestCluster;
-let origin: TestServer;
-let pageServer: Awaited<ReturnType<typeof servePage>>;
-let pageConfig: ClientConfig;
+/** It has no TLS, so the page streams no upload to it. */
+let origin: Origin;
+let http1Origin: Origin;
+let http2Origin: Origin;
 let relayUrl: string;
 let requests: SeenRequest[] = [];
 /** The origin awaits it before it forwards a request. If it returns a status, that is the reply. */
@@ -49,8 +71,7 @@ let interceptRequest: (request: SeenRequest) => Promise<number | undefined> | nu
 
 let acceptsEarlyMasks = true;
 let corruptsQuorumAnswers = false;
-/** The paths of the requests whose headers have arrived. */
-let startedPaths: string[] = [];
+let uploads: Upload[] = [];
 const keysHashes = new Set<string>();
 
 function skipVarint(body: Buffer, offset: number): number {
@@ -68,10 +89,15 @@ function replaceAdvice(body: Buffer): void {
   body[offset + 8] = Number(acceptsEarlyMasks);
 }
 
-/** Returns the matrix and the number of operators of a `RelayedQuery`. */
-function describeQuery(body: Buffer): string {
+/** Returns the offsets of the matrix and of the first member in a `RelayedQuery`. The member count precedes the latter. */
+function findQueryOffsets(body: Buffer): { matrixOffset: number; membersOffset: number } {
   const matrixOffset = skipVarint(body, 1) + 32;
-  return `${body[matrixOffset] ? "index" : "records"} ${body[skipVarint(body, matrixOffset + 3) + 1]}`;
+  return { matrixOffset, membersOffset: skipVarint(body, matrixOffset + 3) + 2 };
+}
+
+function describeQuery(body: Buffer): string {
+  const { matrixOffset, membersOffset } = findQueryOffsets(body);
+  return `${body[matrixOffset] ? "index" : "records"} ${body[membersOffset - 1]}`;
 }
 
 function listQueries(): string[] {
@@ -112,39 +138,60 @@ async function forwardRequest(url: URL, request: SeenRequest): Promise<{ reply: 
   }
 }
 
+async function handleRequest(incoming: IncomingMessage, response: ServerResponse, pageUrl: string): Promise<void> {
+  const { method = "", url: path = "" } = incoming;
+  const request = { method, path, body: Buffer.alloc(0) };
+  if (path === QUERY_PATH) uploads.push({ request, isStreamed: !incoming.headers["content-length"], response });
+  for await (const chunk of incoming) request.body = Buffer.concat([request.body, chunk]);
+  if (incoming.aborted) return;
+  requests.push(request);
+  const status = await interceptRequest(request);
+  response.sendDate = !status;
+  if (status) return void response.writeHead(status, { "retry-after": "10" }).end();
+  const { reply, body } = await forwardRequest(new URL(path, path.startsWith("/v1/") ? relayUrl : pageUrl), request);
+  const keysHash = reply.headers.get("tpir-parts")?.slice(0, 64);
+  if (keysHash) keysHashes.add(keysHash);
+  if (path === VIEW_PATH || path === QUERY_PATH) replaceAdvice(body);
+  if (corruptsQuorumAnswers && path === QUERY_PATH && describeQuery(request.body) === "records 5") {
+    body.fill(0, ANSWER_SUM_OFFSET, ANSWER_SUM_OFFSET + 32);
+  }
+  const headers = [...reply.headers].filter(([name]) => !HTTP1_HEADERS.includes(name));
+  response.writeHead(reply.status, Object.fromEntries(headers)).end(body);
+}
+
+/** Starts a server that is both the page's origin and its only relay. */
+async function startOrigin(config: ClientConfig, certificate?: Certificate, usesHttp2 = false): Promise<Origin> {
+  const server = await startServer(
+    (incoming, response) => handleRequest(incoming, response, pageServer.url),
+    certificate,
+    usesHttp2,
+  );
+  const configFile = join(cluster.temporaryDirectory, "page.toml");
+  const pageConfig = { ...config, relay_urls: [server.url], direct_fallback: false };
+  await writeFile(configFile, stringify(pageConfig));
+  const pageServer = await servePage(configFile);
+  const stop = (): void => {
+    server.stop();
+    pageServer.stop();
+  };
+  return { url: server.url, config: pageConfig, stop };
+}
+
 describe("the page's loading", () => {
   before(async () => {
     cluster = await TestCluster.create([...RECORDS, ...SIMILAR_RECORDS], ["--relays", "1"]);
     const config = await loadConfig(cluster.configFile);
     relayUrl = config.relay_urls?.[0] ?? "";
-    origin = await startServer(async (incoming, response) => {
-      const { method = "", url: path = "" } = incoming;
-      startedPaths.push(path);
-      const request = { method, path, body: Buffer.concat(await incoming.toArray()) };
-      requests.push(request);
-      const status = await interceptRequest(request);
-      response.sendDate = !status;
-      if (status) return void response.writeHead(status, { "retry-after": "10" }).end();
-      const url = new URL(path, path.startsWith("/v1/") ? relayUrl : pageServer.url);
-      const { reply, body } = await forwardRequest(url, request);
-      const keysHash = reply.headers.get("tpir-parts")?.slice(0, 64);
-      if (keysHash) keysHashes.add(keysHash);
-      if (path === VIEW_PATH || path === QUERY_PATH) replaceAdvice(body);
-      if (corruptsQuorumAnswers && path === QUERY_PATH && describeQuery(request.body) === "records 5") {
-        body.fill(0, ANSWER_SUM_OFFSET, ANSWER_SUM_OFFSET + 32);
-      }
-      response.writeHead(reply.status, Object.fromEntries(reply.headers)).end(body);
-    });
-    const configFile = join(cluster.temporaryDirectory, "page.toml");
-    pageConfig = { ...config, relay_urls: [origin.url], direct_fallback: false };
-    await writeFile(configFile, stringify(pageConfig));
+    const certificate = await createCertificate(cluster.temporaryDirectory);
+    origin = await startOrigin(config);
+    http1Origin = await startOrigin(config, certificate);
+    http2Origin = await startOrigin(config, certificate, true);
     initSync({ module: await readFile("wasm/tpir_wasm_bg.wasm") });
-    pageServer = await servePage(configFile);
     await waitUntil(async () => (await fetchView()).recordsParts.length > 1);
   });
 
   after(async () => {
-    for (const server of [origin, pageServer]) server?.stop();
+    for (const server of [origin, http1Origin, http2Origin]) server?.stop();
     await cluster?.destroy();
   });
 
@@ -153,15 +200,20 @@ describe("the page's loading", () => {
     return "about:blank";
   };
 
-  for (const isStalled of [false, true]) {
-    test(`ranks only after the masks of the next lookup have ${isStalled ? "been cancelled" : "a reply"}`, async (context) => {
+  for (const [isStalled, term] of [
+    [false, "kidney"],
+    [false, "xylophone"],
+    [true, "kidney"],
+  ] as const) {
+    test(`sends masks behind the queries for "${term}", and ranks once they have ${isStalled ? "been cancelled" : "a reply"}`, async (context) => {
       prepare();
       const [transport, decoder, events] = [new FetchTransport(), new DecoderService(), [] as string[]];
       const fetchFromRelay = transport.fetchFromRelay.bind(transport);
       transport.fetchFromRelay = async (request, signal) => {
-        if (!request.body || describeQuery(Buffer.from(request.body)) !== "records 3") {
-          return fetchFromRelay(request, signal);
-        }
+        const description = request.body && describeQuery(Buffer.from(request.body));
+        // The origin would see concurrent requests in any order. A slow host may repeat the search's query.
+        if (description === "index 5" && !events.includes("search query")) events.push("search query");
+        if (description !== "records 3") return fetchFromRelay(request, signal);
         events.push("masks start");
         await (isStalled ? once(signal, "abort") : setTimeout(200));
         return fetchFromRelay(request, signal).finally(() => events.push("masks end"));
@@ -173,22 +225,23 @@ describe("the page's loading", () => {
       };
       const { network } = startWorkerServices(
         context,
-        { config: pageConfig, sendsMasksEarly: true },
+        { config: origin.config, sendsMasksEarly: true },
         transport,
         decoder,
       );
       // This loads the records' metadata, as the page does when it starts.
       await network.getRecord(1, "absent", 0n, { acceptsLateResult: true });
       const options = { preparesGet: true, acceptsLateResult: true, decodingAllowanceMs: 1000 };
-      assert.equal((await network.searchTitles(1, "kidney", options)).hits[0]?.key, KIDNEY_GUIDE.key);
-      assert.deepEqual(events, ["masks start", "masks end", "ranking"]);
+      const { hits } = await network.searchTitles(1, term, options);
+      assert.equal(hits[0]?.key, term === "kidney" ? KIDNEY_GUIDE.key : undefined);
+      assert.deepEqual(events, ["search query", "masks start", "masks end", "ranking"]);
     });
   }
 
   for (const isStreamBroken of [false, true]) {
     test(`starts a query before the directory has arrived${isStreamBroken ? ", and resends it whole if that fails" : ""}`, async (context) => {
       prepare();
-      [requests, startedPaths] = [[], []];
+      [requests, uploads] = [[], []];
       const streamedBodies: unknown[] = [];
       const originalFetch = fetch;
       context.mock.method(globalThis, "fetch", (url: string, options?: RequestInit) => {
@@ -197,46 +250,135 @@ describe("the page's loading", () => {
         return isStreamBroken ? Promise.reject(new TypeError("HTTP/2 is required")) : originalFetch(url, options);
       });
       const directoryPath = (await fetchView()).recordsParts[1];
-      const [transport, hasStarted] = [new FetchTransport(origin.url), () => startedPaths.includes(QUERY_PATH)];
+      const [transport, hasStarted] = [new FetchTransport(origin.url), () => uploads.length > 0];
       interceptRequest = async ({ path }) => {
         if (path === directoryPath) await waitUntil(() => (isStreamBroken ? streamedBodies.length > 0 : hasStarted()));
         return undefined;
       };
-      const { network } = startWorkerServices(context, { config: pageConfig }, transport, new DecoderService());
+      const { network } = startWorkerServices(context, { config: origin.config }, transport, new DecoderService());
       assert.equal((await network.getRecord(1, KIDNEY_GUIDE.key, 0n, { acceptsLateResult: true })).status, "found");
       assert.deepEqual([streamedBodies.length, listQueries()], [1, ["records 5"]]);
     });
   }
 
-  describeInBrowsers(prepare, (getReader) => {
+  function defineBrowserTests(getReader: () => Reader, browserName: BrowserName): void {
+    let failedUrls: string[] = [];
+
     /** Starts a visit with an empty cache. */
-    const startVisit = async (context: TestContext, fragment = ""): Promise<Reader> => {
+    const startVisit = async (context: TestContext, fragment = "", { url } = origin): Promise<Reader> => {
       const reader = await Reader.openTab(await getReader().page.browser().createBrowserContext());
       context.after(async () => {
         await reader.page.browserContext().close();
         assert.deepEqual(reader.errors, []);
       });
-      requests = [];
-      await reader.page.goto(`${origin.url}/${fragment}`, { waitUntil: "domcontentloaded" });
+      [requests, uploads, failedUrls] = [[], [], []];
+      reader.page.on("requestfailed", (request) => failedUrls.push(request.url()));
+      await reader.page.goto(`${url}/${fragment}`, { waitUntil: "domcontentloaded" });
       return reader;
+    };
+
+    /** Checks the outcome and the order of the requests, and returns their description. */
+    const visitLink = async (context: TestContext, key: string, linkOrigin: Origin): Promise<string[]> => {
+      const reader = await startVisit(context, `#key=${key}`, linkOrigin);
+      await reader.waitForOutcome();
+      assert.deepEqual([await reader.getText("#alert"), await reader.isVisible("#guide-text")], ["", key !== "absent"]);
+      await waitUntil(() => ["/search.", "/renderer.", "/deferred."].every((prefix) => countRequests(prefix) > 0));
+      const findIndex = (prefix: string): number => requests.findIndex(({ path }) => path.startsWith(prefix));
+      assert.ok(findIndex(QUERY_PATH) < Math.min(findIndex("/search."), findIndex("/deferred.")));
+      assert.equal(countRequests("/lookup."), 1);
+      assert.deepEqual(listQueries(), ["records 5"]);
+      assert.ok(requests.every(({ path, body }) => !path.includes(key) && !body.includes(key)));
+      return describeTraffic();
     };
 
     test("makes the same requests for a link to any key, and loads its other code only after its query", async (context) => {
       const traces: string[][] = [];
-      for (const key of [KIDNEY_GUIDE.key, "guide/paracetamol", "binary", "absent"]) {
-        const reader = await startVisit(context, `#key=${key}`);
-        await reader.waitForOutcome();
-        assert.equal(await reader.isVisible("#guide-text"), key !== "absent");
-        await waitUntil(() => countRequests("/search.") > 0 && countRequests("/renderer.") > 0);
-        const findIndex = (prefix: string): number => requests.findIndex(({ path }) => path.startsWith(prefix));
-        await waitUntil(() => countRequests("/deferred.") > 0);
-        assert.ok(findIndex(QUERY_PATH) < Math.min(findIndex("/search."), findIndex("/deferred.")));
-        assert.equal(countRequests("/lookup."), 1);
-        assert.deepEqual(listQueries(), ["records 5"]);
-        assert.ok(requests.every(({ path, body }) => !path.includes(key) && !body.includes(key)));
-        traces.push(describeTraffic());
-      }
+      for (const key of LINK_KEYS) traces.push(await visitLink(context, key, origin));
       for (const trace of traces) assert.deepEqual(trace, traces[0]);
+    });
+
+    /** Returns the requests of a link whose query leaves whole, and the length of that query up to its fourth member. */
+    const visitWithoutStream = async (context: TestContext): Promise<{ trace: string[]; prefixLength: number }> => {
+      const trace = await visitLink(context, KIDNEY_GUIDE.key, origin);
+      const { body } = uploads[0]?.request ?? assert.fail("no query has arrived");
+      const { membersOffset } = findQueryOffsets(body);
+      return { trace, prefixLength: membersOffset + (EARLY_MASK_COUNT * (body.length - membersOffset)) / QUORUM_SIZE };
+    };
+
+    /** Delays the reply for the records' directory until `release` has resolved. */
+    const delayDirectory = async (release: () => Promise<void>): Promise<void> => {
+      const directoryPath = (await fetchView()).recordsParts[1];
+      let gate: Promise<void> | undefined;
+      interceptRequest = async ({ path }) => {
+        if (path !== directoryPath) return undefined;
+        gate ??= release();
+        await gate;
+        return undefined;
+      };
+    };
+
+    // Firefox has no request streams.
+    const streamOptions = { skip: browserName !== "chromium" };
+
+    test(
+      "uploads three masks before the directory has arrived, with the same sizes for any key",
+      streamOptions,
+      async (context) => {
+        const { trace, prefixLength } = await visitWithoutStream(context);
+        for (const key of LINK_KEYS) {
+          let stateBeforeDirectory: unknown;
+          await delayDirectory(async () => {
+            await waitUntil(() => (uploads[0]?.request.body.length ?? 0) >= prefixLength);
+            stateBeforeDirectory = [uploads[0]?.request.body.length, listQueries()];
+          });
+          assert.deepEqual(await visitLink(context, key, http2Origin), trace);
+          assert.deepEqual(stateBeforeDirectory, [prefixLength, []]);
+          assert.deepEqual(
+            uploads.map(({ isStreamed }) => isStreamed),
+            [true],
+          );
+        }
+      },
+    );
+
+    test(
+      "sends the same three masks in a whole query if the relay resets their stream",
+      streamOptions,
+      async (context) => {
+        const { trace, prefixLength } = await visitWithoutStream(context);
+        for (const key of [KIDNEY_GUIDE.key, "absent"]) {
+          await delayDirectory(async () => {
+            await waitUntil(() => (uploads[0]?.request.body.length ?? 0) >= prefixLength);
+            uploads[0]?.response.destroy(new Error("the test resets this stream"));
+          });
+          assert.deepEqual(await visitLink(context, key, http2Origin), trace);
+          assert.deepEqual(
+            uploads.map(({ isStreamed }) => isStreamed),
+            [true, false],
+          );
+          const [prefix, query] = uploads.map(({ request }) => request.body);
+          assert.deepEqual(query?.subarray(0, prefixLength), prefix);
+        }
+      },
+    );
+
+    test("sends a link's query whole if the browser or the relay lacks request streams", async (context) => {
+      const { trace } = await visitWithoutStream(context);
+      const dictionaryPath = (await fetchView()).recordsParts[2] ?? assert.fail("the table has no dictionary");
+      for (const key of [KIDNEY_GUIDE.key, "absent"]) {
+        await delayDirectory(async () => {
+          // Chromium refuses to send a stream over HTTP/1.1.
+          if (browserName === "chromium") return waitUntil(() => failedUrls.includes(http1Origin.url + QUERY_PATH));
+          // The lookup has started once it asks for the dictionary. It needs a moment more to seal three masks.
+          await waitUntil(() => countRequests(dictionaryPath) > 0);
+          await setTimeout(200);
+        });
+        assert.deepEqual(await visitLink(context, key, browserName === "chromium" ? http1Origin : http2Origin), trace);
+        assert.deepEqual(
+          uploads.map(({ isStreamed }) => isStreamed),
+          [false],
+        );
+      }
     });
 
     test("sends three masks after the load and after any search, and two for each submission and tap", async (context) => {
@@ -254,7 +396,7 @@ describe("the page's loading", () => {
           assert.equal(await reader.getText("#guide-key"), key);
         }
         const queries = listQueries();
-        // The search's masks and those of the next lookup are concurrent.
+        // These two travel on different connections. The tests above check the order in which they are sent.
         assert.deepEqual(queries.splice(2, 2).sort(), ["index 2", "records 3"]);
         assert.deepEqual(queries, ["index 3", "records 5", "records 2", "records 5"]);
       }
@@ -306,7 +448,7 @@ describe("the page's loading", () => {
     });
 
     /** Shifts `Date.now` in the page and its workers, by the number in the latest message on the channel `clock`. */
-    const openWithWrongClock = async (): Promise<Reader> => {
+    const openWithWrongClock = async (fragment = ""): Promise<Reader> => {
       const shim = `{
         let [offsetMs, readTime] = [-600000, Date.now];
         Date.now = () => readTime() + offsetMs;
@@ -315,7 +457,7 @@ describe("the page's loading", () => {
       await getReader().page.evaluateOnNewDocument(`${shim}; window.Blob = class extends Blob {
         constructor(parts, options) { super([${JSON.stringify(shim)}, ...parts], options) }
       }`);
-      await getReader().page.goto(origin.url, { waitUntil: "domcontentloaded" });
+      await getReader().page.goto(`${origin.url}/${fragment}`, { waitUntil: "domcontentloaded" });
       return getReader();
     };
 
@@ -333,17 +475,27 @@ describe("the page's loading", () => {
       for (let count = 0; count < countRequests(VIEW_PATH); await setTimeout(1500)) count = countRequests(VIEW_PATH);
     };
 
-    test("repeats a first lookup that has started before the origin's time arrived", async () => {
-      // The views look expired, so the lookup asks for further ones until it is refused.
-      interceptRequest = async ({ method }) => {
-        if (method === "HEAD") await waitForLastView();
-        return undefined;
-      };
-      requests = [];
-      const reader = await openWithWrongClock();
-      await reader.openKey(KIDNEY_GUIDE.key);
-      assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
-    });
+    for (const key of [KIDNEY_GUIDE.key, "absent"]) {
+      test(`repeats a link's lookup of "${key}" that has started before the origin's time arrived`, async () => {
+        // The views look expired, so the lookup asks for further ones until it is refused. Nothing else asks for a second one.
+        interceptRequest = async ({ method }) => {
+          if (method === "HEAD") await waitForLastView();
+          return undefined;
+        };
+        requests = [];
+        const reader = await openWithWrongClock(`#key=${key}`);
+        await reader.waitForOutcome();
+        assert.deepEqual(
+          [await reader.getText("#alert"), await reader.isVisible("#guide-text")],
+          ["", key !== "absent"],
+        );
+        assert.deepEqual(listQueries(), ["records 5"]);
+        // A later lookup uses the same late reply.
+        await reader.openKey(KIDNEY_GUIDE.key);
+        assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+        assert.equal(requests.filter(({ method }) => method === "HEAD").length, 1);
+      });
+    }
 
     test("measures the origin's time again after an error", async () => {
       interceptRequest = ({ method }) => (method === "HEAD" ? 503 : undefined);
@@ -388,5 +540,7 @@ describe("the page's loading", () => {
       await reader.openFirstHit("kidney");
       assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
     });
-  });
+  }
+
+  describeInBrowsers(prepare, defineBrowserTests, { acceptsTestCertificate: true });
 });

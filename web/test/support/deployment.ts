@@ -7,7 +7,7 @@ import { after, afterEach, before, beforeEach, describe } from "node:test";
 import type { Browser } from "puppeteer-core";
 import { stringify } from "smol-toml";
 import { type ClientConfig, loadConfig } from "tpir-client/node";
-import { BROWSER_NAMES, type BrowserName, launchBrowser } from "./browser.js";
+import { BROWSER_NAMES, type BrowserName, type BrowserSettings, launchBrowser } from "./browser.js";
 import { servePage, TestCluster } from "./cluster.js";
 import { type Behavior, OperatorProxy } from "./proxy.js";
 import { Reader } from "./reader.js";
@@ -81,13 +81,14 @@ export function useServedPage(records?: object[]): { cluster: TestCluster; url: 
 export function describeInBrowsers(
   prepare: () => string,
   defineTests: (getReader: () => Reader, browserName: BrowserName) => void,
+  settings?: BrowserSettings,
 ): void {
   for (const browserName of BROWSER_NAMES) {
     describe(`in ${browserName}`, () => {
       let browser: Browser;
       let reader: Reader;
       before(async () => {
-        browser = await launchBrowser(browserName);
+        browser = await launchBrowser(browserName, settings);
       });
       after(() => browser?.close());
       beforeEach(async () => {

@@ -3,8 +3,9 @@
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import http, { type IncomingMessage, type ServerResponse } from "node:http";
+import http2 from "node:http2";
 import https from "node:https";
-import type { AddressInfo } from "node:net";
+import type { AddressInfo, Server, Socket } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { runProgram } from "./cluster.js";
@@ -29,19 +30,27 @@ export async function createCertificate(directory: string): Promise<Certificate>
   return { key: await readFile(keyFile), cert: await readFile(certificateFile) };
 }
 
+/** `usesHttp2` needs a `certificate`. `handleRequest` then gets the objects of Node.js's compatibility API. */
 export async function startServer(
   handleRequest: (request: IncomingMessage, response: ServerResponse) => Promise<void>,
   certificate?: Certificate,
+  usesHttp2 = false,
 ): Promise<TestServer> {
-  const server = certificate ? https.createServer(certificate) : http.createServer();
+  const createSecureServer: (options: Certificate) => Server = usesHttp2
+    ? http2.createSecureServer
+    : https.createServer;
+  const server: Server = certificate ? createSecureServer(certificate) : http.createServer();
   server.on("request", (request, response) => handleRequest(request, response).catch(() => response.destroy()));
-  let connectionCount = 0;
-  server.on("connection", () => connectionCount++);
+  const sockets: Socket[] = [];
+  server.on("connection", (socket) => sockets.push(socket));
   await once(server.listen(0, "127.0.0.1"), "listening");
   return {
     url: `${certificate ? "https" : "http"}://127.0.0.1:${(server.address() as AddressInfo).port}`,
-    countConnections: () => connectionCount,
-    stop: () => server.close().closeAllConnections(),
+    countConnections: () => sockets.length,
+    stop: () => {
+      server.close();
+      for (const socket of sockets) socket.destroy();
+    },
   };
 }
 
