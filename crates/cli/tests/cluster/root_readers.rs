@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 use tpir_deploy::{Role, RootSigner, update_deployment};
 use tpir_fixtures::wait_until;
 use tpir_protocol::deployment::OperatorDescriptor;
@@ -84,4 +85,39 @@ fn status_reports_the_refusal_of_a_configuration_that_readers_cannot_update() {
     wait_until("the new configuration works", || is_successful("status --config keys/owner/client.toml"));
     let stdout = String::from_utf8(fixture.assert_exit_code("status --config client.toml", 3).stdout).unwrap();
     assert!(stdout.contains("a lookup with this configuration failed"), "{stdout}");
+}
+
+/// Moves the browser URLs of the first `operator_count` operators to `localhost`, where the same servers answer, and waits
+/// until every scan server has that root document.
+fn publish_new_browser_urls(fixture: &Fixture, operator_count: usize) {
+    let mut operators = fixture.load_client_config().operators[..operator_count].to_vec();
+    for url in operators.iter_mut().flat_map(|operator| &mut operator.browser_urls) {
+        *url = url.replace("127.0.0.1", "localhost");
+    }
+    update_deployment(RootSigner::open(&fixture.get_path("keys/owner"), None).unwrap(), operators).unwrap();
+    fixture.run_command("owner publish --keys keys/owner");
+    wait_until("the new configuration works, and every operator has its root document", || {
+        let output = fixture.create_command("status --config keys/owner/client.toml --json").output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        output.status.success() && (0..7).all(|index| report["operators"][index]["endpoints"][0]["root_serial"] == 2)
+    });
+}
+
+#[test]
+fn status_reports_the_refusal_of_a_configuration_that_only_browsers_cannot_update() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    publish_new_browser_urls(&fixture, 3);
+    fixture.get_value("key-0", 0);
+    let stdout = String::from_utf8(fixture.assert_exit_code("status --config client.toml", 3).stdout).unwrap();
+    assert!(stdout.contains("a browser's lookup with this configuration failed"), "{stdout}");
+}
+
+#[test]
+fn status_accepts_a_configuration_from_which_browsers_follow_one_new_url() {
+    let fixture = Fixture::with_synthetic_cluster("--relays 0");
+    publish_new_browser_urls(&fixture, 1);
+    // Every lookup now needs operator 1.
+    fixture.kill_operators(&[6, 7]);
+    let stdout = String::from_utf8(fixture.run_command("status --config client.toml")).unwrap();
+    assert!(stdout.contains("The configuration is outdated"), "{stdout}");
 }

@@ -1,5 +1,6 @@
 //! A real lookup by each path that readers use: through each relay, and directly, as a native client and as a browser.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -42,8 +43,15 @@ impl Probe {
         let Some(config) = &self.outdated_config else { return Ok(None) };
         let factory = ClientFactory::new(config)?;
         let transport = (self.wrap)(Arc::new(factory.create_transport(Arc::default())));
-        let error = fetch_random_key(&factory, transport, EndpointPolicy::Sticky).await.err();
-        Ok(error.map(|error| sanitize_evidence(format_args!("a lookup with this configuration failed: {error}"))))
+        let browser_lookup =
+            async { if self.serves_browsers(config) { self.fetch_as_browser(config).await } else { Ok(0) } };
+        let (lookup, error) =
+            match join(fetch_random_key(&factory, transport, EndpointPolicy::Sticky), browser_lookup).await {
+                (Err(error), _) => ("a lookup", error),
+                (_, Err(error)) => ("a browser's lookup", error),
+                (Ok(_), Ok(_)) => return Ok(None),
+            };
+        Ok(Some(sanitize_evidence(format_args!("{lookup} with this configuration failed: {error}"))))
     }
 
     async fn check_relay(&self, url: &str, serves_browsers: bool) -> RelayReport {
@@ -88,14 +96,16 @@ impl Probe {
 
     /// Returns the version of the result.
     async fn fetch_as_browser(&self, config: &ClientConfig) -> Result<u64> {
-        let operators = config.operators.iter().filter(|_| config.allows_direct_path());
+        // A browser with an outdated `config` may follow an operator to its current URLs.
+        let operators = config.operators.iter().chain(&self.config.operators).filter(|_| config.allows_direct_path());
         let operators = operators.map(|operator| (&operator.browser_urls, Some(&*operator.ca_certificate_pem)));
+        let parties = operators.chain([(&config.relay_urls, config.relay_ca_certificate_pem.as_deref())]);
+        let own_cas_by_url =
+            BTreeMap::from_iter(parties.flat_map(|(urls, own_ca)| urls.iter().map(move |url| (url, own_ca))));
         let mut transport = BrowserTransport::default();
-        for (urls, own_ca) in operators.chain([(&config.relay_urls, config.relay_ca_certificate_pem.as_deref())]) {
-            for url in urls {
-                let tls = RelayTls::from_roots(self.list_browser_roots(url, own_ca)?)?;
-                transport.clients_by_url.insert(url.clone(), tls.create_client(url, Arc::default())?);
-            }
+        for (url, own_ca) in own_cas_by_url {
+            let tls = RelayTls::from_roots(self.list_browser_roots(url, own_ca)?)?;
+            transport.clients_by_url.insert(url.clone(), tls.create_client(url, Arc::default())?);
         }
         let transport = Arc::new(transport);
         let result = fetch_random_key(&ClientFactory::new(config)?, transport.clone(), EndpointPolicy::Browser).await;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::{join, join_all, join3};
 use tokio::time::{sleep, timeout};
-use tpir_client::Transport;
+use tpir_client::{ClientConfig, Transport};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
@@ -37,18 +37,18 @@ impl Probe {
         let surveys = self.config.operators.iter().map(|operator| self.survey_operator(&*transport, operator));
         let mut report = Report {
             operators: join_all(surveys).await,
-            serves_browsers: self.expects_browsers || self.has_browser_urls(),
+            serves_browsers: self.serves_browsers(&self.config),
             ..Report::default()
         };
         report.raise_newest_version(report.operators.iter().filter_map(|operator| operator.version).max());
         report
     }
 
-    /// Returns whether the configuration shows that browsers are among the readers. Without relays, no page can be exported
-    /// unless five operators list a URL.
-    fn has_browser_urls(&self) -> bool {
-        let count = self.config.operators.iter().filter(|operator| !operator.browser_urls.is_empty()).count();
-        count >= if self.config.relay_urls.is_empty() { QUORUM_SIZE } else { 1 }
+    /// Returns whether browsers are among the readers of `config`. Without relays, no page can be exported unless five
+    /// operators list a URL.
+    pub(crate) fn serves_browsers(&self, config: &ClientConfig) -> bool {
+        let count = config.operators.iter().filter(|operator| !operator.browser_urls.is_empty()).count();
+        self.expects_browsers || count >= if config.relay_urls.is_empty() { QUORUM_SIZE } else { 1 }
     }
 
     async fn survey_operator(&self, transport: &dyn Transport, operator: &OperatorDescriptor) -> OperatorReport {
