@@ -25,6 +25,16 @@ Other publishers or relay URLs raise no root serial, so `apply` accepted an olde
 | Refusing any file that a node has had before | It refuses a change back, and accepts an old file that the operator had skipped. |
 | A revision in a comment (chosen) | Nodes ignore it, and only `apply` needs it. It replaced the special case for a missing relay CA. |
 
+## Relays behind a proxy or one URL
+
+`apply` accepted a relay behind nginx without `relay.proxy`, which then limited no reader (K118), and a copied `url` (K117).
+
+| Choice | Rejected | Why |
+|---|---|---|
+| A loopback listener under another host's URL needs the loopback address in `relay.proxy.networks` | Requiring `relay.proxy` with `plaintext_listen` | That accepts the networks of a CDN without nginx's own address, and misses a loopback `listen`. |
+| | Inferring a proxy from `needs_public_certificate = false` | A relay for native clients alone sets that too. So a proxy on another host must still be declared by the owner. |
+| `shares_url` on each relay with that URL | A notice | It would be printed at every run of a correct file. |
+
 ## The types of variables
 
 A variable that looked like a number became one, so `name = "${N}"` was refused (K61). It now stays text, and a string is converted when the setting

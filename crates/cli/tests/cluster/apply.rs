@@ -442,6 +442,10 @@ fn a_mistake_in_the_owners_file_is_refused_with_its_cause() {
             ["relay-b.owner.example", "mirror.operator-3.example", "operator 3 and the owner both use the host"],
             ["https://relay-b", "http://relay-b", "must have the form https://"],
             ["needs_public_certificate = false", "", "relay-a has no public certificate"],
+            ["relay.proxy =", "#", "listens on 127.0.0.1:7703, which readers can reach only through a proxy"],
+            ["127.0.0.1/32", "10.0.2.0/24", "Add 127.0.0.1/32 to `relay.proxy.networks`"],
+            ["127.0.0.1:8080", "[::1]:8080", "Add ::1/128 to `relay.proxy.networks`"],
+            ["relay-b.owner.example", "relay-a.owner.example/", "relay-a has the url of another relay"],
             ["descriptors/7.toml", "descriptors/6.toml", "one descriptor for each operator"],
         ] {
             assert_refused(&fixture, command, path, mistake);
@@ -451,4 +455,16 @@ fn a_mistake_in_the_owners_file_is_refused_with_its_cause() {
     }
     fixture.write_file(path, format!("allows_few_publishers = true\n{}", text.replace(last_publishers, "")));
     assert_eq!(list_results(&fixture, command), ["created"; 4].join(" "));
+}
+
+#[test]
+fn relays_share_a_url_only_if_each_declares_it() {
+    let fixture = apply_examples();
+    let (command, path) = ("owner apply owner/owner.toml", "owner/owner.toml");
+    replace_in_file(&fixture, path, "name = \"relay-a\"", "name = \"relay-a\", shares_url = true");
+    assert_refused(&fixture, command, path, ["relay-b.owner", "relay-a.owner", "relay-b has the url of another relay"]);
+    replace_in_file(&fixture, path, "relay-b.owner.example\"", "relay-a.owner.example\", shares_url = true");
+    fixture.run_command(command);
+    let deployment: Deployment = tpir_files::load_toml(&fixture.get_path("owner/keys/deployment.toml")).unwrap();
+    assert_eq!(deployment.relay_urls, ["https://relay-a.owner.example"]);
 }

@@ -5,6 +5,7 @@ mod node;
 mod operator;
 mod owner;
 pub(crate) mod public_certificate;
+mod relay;
 
 use std::path::PathBuf;
 

@@ -8,25 +8,21 @@ use serde::Deserialize;
 use toml::Table;
 use tpir_files::{ResolvePaths, resolve_path};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
-use ureq::http::Uri;
 
 use super::directory::Directories;
 use super::node::{NodePlan, check_distinct_nodes, plan_nodes};
-use super::public_certificate::check_public_certificates;
+use super::relay::plan_relays;
 use super::{Outcome, get_default_key_directory, get_default_nodes_directory, remove_duplicates};
-use crate::addresses::{
-    check_separate_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address, parse_url_host,
-};
+use crate::addresses::{check_separate_hosts, list_operator_parties, list_owner_hosts, parse_advertised_address};
 use crate::deployment_file::DeploymentFile;
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, NODE_CONFIG, ROOT_KEY};
 use crate::files::ProgressMarker;
 use crate::owner::{check_operator_ids, set_publishers, validate_deployment};
 use crate::root::write_derived_files;
-use crate::{RelaySettings, RoleOptions, RootSigner, create_owner, load_descriptor, set_relay_urls, update_deployment};
+use crate::{RoleOptions, RootSigner, create_owner, load_descriptor, set_relay_urls, update_deployment};
 
 /// Fewer replicas stop edits as soon as one of them is down.
 const MIN_PUBLISHER_COUNT: usize = 3;
-const HTTPS_PORT: u16 = 443;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -135,16 +131,8 @@ fn plan_owner(file: OwnerFile, base_directory: &Path) -> Result<OwnerPlan> {
             let options = RoleOptions::Publisher { replica_index, data_directory: None };
             Ok((table.into_plan(name, options, parse_advertised_address(&address)?, base_directory)?, address))
         })?;
-    let relays = plan_nodes("relays", &file.relay_defaults, file.relays, |_, mut table| {
-        let (name, url): (String, String) = (table.take_required("name")?, table.take_required("url")?);
-        let url = url.trim_end_matches('/').to_owned();
-        let address = (parse_url_host(&url)?, url.parse::<Uri>()?.port_u16().unwrap_or(HTTPS_PORT));
-        let plan = table.into_plan(name, RoleOptions::Relay(RelaySettings::default()), address, base_directory)?;
-        check_public_certificates(std::slice::from_ref(&plan), std::slice::from_ref(&url))?;
-        Ok((plan, url))
-    })?;
+    let (relay_nodes, relay_urls) = plan_relays(&file.relay_defaults, file.relays, base_directory)?;
     let (mut nodes, publishers): (Vec<_>, Vec<_>) = publishers.into_iter().unzip();
-    let (relay_nodes, relay_urls): (Vec<_>, Vec<_>) = relays.into_iter().unzip();
     nodes.extend(relay_nodes);
     check_distinct_nodes(&nodes)?;
 
