@@ -150,6 +150,7 @@ fn an_overloaded_completion_is_followed_by_five_new_masks_at_another_relay() {
     client.prepared_query = prepare_lookup(&mut client, CHOOSING_TIME);
     client.run_lookup(&generate_key(1)).unwrap();
     assert_eq!(list_member_counts(&client), [3, 2, 5]);
+    assert_shares_are_distinct(&client);
     let mut requests = client.relay_requests.iter().filter(|request| request.body.is_some());
     assert_ne!(requests.nth(1).unwrap().url, requests.next().unwrap().url);
 }
