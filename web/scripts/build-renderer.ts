@@ -13,7 +13,9 @@ await build({
   minify: true,
   format: "esm",
   target: BROWSER_TARGETS,
-  alias: { entities: "./src/renderer/entities.ts" },
-  // The default build of the JSON parser is a UMD module, which cannot be bundled.
-  mainFields: ["module", "main"],
+  alias: {
+    entities: "./src/renderer/entities.ts",
+    // The package's entry point also has its formatter and enumerations, which the bundler cannot remove.
+    "jsonc-parser": "jsonc-parser/lib/esm/impl/parser.js",
+  },
 });
