@@ -167,11 +167,11 @@ title is left out. A record without a title shows its only highest heading as on
   meant as crossed out, hidden, moved or with other symbols. An empty one may be an icon, so it also has a notice. The frame also surrounds a whole record that links to or imports a sheet, other than one of Google Fonts. Put the rules that change a meaning in the record.
   The rule `[class]{}` declares that no other class has one. `tpir import --style-sheet FILE` appends such a sheet to each row that is declared as HTML.
 - **Columns and gaps in HTML.** If several lines have fields that tabs or runs of no-break spaces separate, they get a frame. Where the record's runs differ in length, those lines keep
-  every space and scroll together, as on a wide screen, and only a line's last field wraps. With tabs, with runs that are all alike, or with a gap after over 80 characters of prose,
+  every space and scroll together, as on a wide screen, and only a line's last field wraps. With tabs, with runs that are all alike or all multiples of eight, or with a gap after over 80 characters of prose,
   each field gets its own line after a `⇥` for each tab. Neither form knows the author's tab stops, so use a table instead.
   Where several cells of a row have several lines, each line stays beside the same line of the others; they get a frame instead if their lengths differ and one has an empty line. A margin, position or box that sets text apart becomes a wide space or a line break.
 - **Width.** No line breaks inside a number such as `50 000` or `1 1/2`. No cell leaves its row or its column. A table or fixed-width rows that are wider than the screen
   shrink by up to a quarter, and then scroll below a notice. A narrow first column of a table stays in view, and a cell is blurred while only a part of it is in view.
   In a cell that is wider than the screen, the word at the edge is.
-- **Invisible characters.** CR, VT, FF, U+0085, U+2028 and U+2029 break a line. A soft hyphen is drawn unless it is between two letters. Other
+- **Invisible characters.** CR, VT, FF, U+0085, U+2028 and U+2029 break a line. A soft hyphen is drawn unless it is between two letters or two digits. Other
   control characters, and invisible characters between digits, show as `�`.

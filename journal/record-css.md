@@ -77,9 +77,40 @@ their widths in the page's proportional font, and their lines do not wrap. These
 | No wrapping for equal runs too | Google Docs saves each tab as eight spaces, so a long name would push its dose under the next heading |
 | Refusing such lines | Two paragraphs of prose with three typed spaces would be hidden |
 
-An export whose spaces do not match its author's tab stops is still misaligned, as it is in any browser.
-
 The differential test gives its reference another symbol in place of such an asterisk, and its documents now always use their footnote.
+
+## What a row of spaces declares
+
+I had written that such a row is misaligned only as it is in any browser (K119). That was wrong. With the browser's own drawing as the reference, the page put a child's
+dose below `Adult` in four records in the style of Word, in Chromium and in Firefox. A model wrote those records.
+
+| The record declares | The page did | Rule now |
+|---|---|---|
+| Courier New | It used a proportional font, whose spaces are half as wide | A field or gap in a fixed-width font gets the page's fixed-width font |
+| A larger heading | It used one size | Each field and gap has the size of its first character |
+| A margin, or a first-line indent | It kept half of the margin and none of the indent | The row has all of both, in `em`, so that they shrink with it |
+| It is a Google Docs export, where eight no-break spaces are a tab | One skipped cell made the runs unequal, and so positions | They are tabs, and each field gets a line. No real export with tabs was tested |
+| Nothing, but every run is a multiple of eight | It drew positions | They may be tabs or positions, so each field gets a line |
+
+The last two rules have a cost. K110's Google Docs file has five tabs before a dose and one before each heading, and is again drawn as `⇥` symbols that name no
+column, as the same tabs from Word are.
+
+K119 stays open for two reasons. A converter that writes a tab as an arbitrary number of spaces can produce the bytes of a correct record with the dose in another column, so
+no rule can separate the two. And the drawing is still not the browser's: the proportional font is the page's, and centring, letter spacing, `text-transform` and the
+default sizes of headings are dropped. These options were rejected without building them:
+
+| Option | Why not |
+|---|---|
+| Pair fields by order if all rows have equally many | A row that skips one column and adds a note has equally many |
+| Give every field a line | A skipped column is then invisible, which was K110 |
+| Hide the rows | It is the only rule that is never wrong, but it also hides correct doses, and prose with typed spaces |
+| Name the record's own font | A system may download a named font, which would depend on the record. A phone also lacks most of Word's fonts |
+
+Three smaller bugs were fixed with it. A soft hyphen between digits is `�`, because F129 needs `2-5` and K115 needs `25` from the same characters. A detached dash stays
+with its number, and with the word before it, so that it cannot become a bullet (K114). My first pattern made `5mg - 10mg - 20mg` one line that could not wrap.
+A declaration that repeats the inherited or default value no longer splits a number (K111).
+
+These changes added about 560 bytes to `renderer.js` after Brotli. Importing only the parser of jsonc-parser removed about 520, so it went from 62,774 to 62,817 bytes.
 
 ## Rules and constants of release 0.4.0
 

@@ -22,7 +22,17 @@ const CONVERTED_STYLES = [
   ["<style>@media print{.a{display:none}}</style><p class=a>5 mg", "5 mg"],
   ['<table><tr><td>A<td style="display:none">17<td>B</table>', `AB${NOTICE}`],
 ];
+/** Google Docs repeats the style of a paragraph, and the defaults, in the class of some of its runs. */
+const GOOGLE_DOCS_SHEET = `<style>p{color:#000000;font-size:11pt;font-family:"Arial"}.c1{color:#000000;font-weight:400;
+  text-decoration:none;vertical-align:baseline;font-size:11pt;font-family:"Arial";font-style:normal}</style>`;
 const UNKNOWN_STYLES = [
+  [`${GOOGLE_DOCS_SHEET}<p><span>2</span><span class="c1">50 m</span><span>g</span>`, "250 mg"],
+  ...["font-size:7pt", "font-family:Georgia", "color:gray", "vertical-align:4px", "margin-left:2px"].map((style) => [
+    `${GOOGLE_DOCS_SHEET}<p><span>2</span><span class="c1" style="${style}">50 mg</span>`,
+    "2\ufffd50 mg",
+  ]),
+  ['2<span style="font-size:x-large">50</span> mg', "2\ufffd50 mg"],
+  ['<span style="font-size:.8em">10<span style="font-size:.8em">9</span></span>', "10\ufffd9"],
   ['10<span class="Sup">9</span>/L', "10\ufffd9/L"],
   ['10<span class="Sup">-3</span>', "10\ufffd-3"],
   ['10<span style="position:relative;top:-4px">9</span>', "10\ufffd9"],

@@ -26,6 +26,12 @@ describe("an HTML record", () => {
       await reader.checkAppearance("sample-html");
     });
 
+    test("reports a link to a text message or a position, and none with another protocol", async () => {
+      const value = "[Text us](sms:85258) [Map](geo:53.8,-1.55) [File](ftp://example.org/a) [App](intent:a)";
+      await getTab().drawRecord({ value, format: "markdown" });
+      assert.deepEqual(await getTab().listLinks(), ["sms:85258", "geo:53.8,-1.55"]);
+    });
+
     test("runs no script and requests no resource, in any format", async (context) => {
       const { reader, unexpectedRequests } = getTab();
       const site = await startServer(async (_, response) => void response.end());

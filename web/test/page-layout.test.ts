@@ -25,9 +25,11 @@ const DRAWN_TEXTS: [string, TextRecord["format"], string][] = [
   ["Don`t and can`t", "text", "Don`tandcan`t"],
   ['{"dose_2_5": "daily", "mg": "a", "mmol": "b", "dose_mIU": "c"}', "json", "dose2_5dailymgammolbdosemIUc"],
   ['{"mrem": "a", "msv": "b", "mgPerKg": "c", "doseMbq": "d"}', "json", "mremamsvbmgPerKgcdoseMbqd"],
+  ["Give 2&shy;5 mg or <b>2</b>&shy;<b>5</b> mg", "html", "Give2\ufffd5mgor2\ufffd5mg"],
   ["Week 1<b>\u200b</b>5 mg", "html", "Week1\ufffd5mg"],
   ...(["text", "markdown", "html"] as const).flatMap((format): [string, typeof format, string][] => [
-    ["Give 5\u00ad10 mg at \u00ad20 °C", format, "Give5-10mgat-20°C"],
+    ["Give 5\u00ad10 mg at \u00ad20 °C", format, "Give5\ufffd10mgat-20°C"],
+    ["Give 2\u00ad.5 mg or 0.\u00ad5 mg", format, "Give2\ufffd.5mgor0.\ufffd5mg"],
     ["Week 1\u200b5 mg, 2\u001e5 mg", format, "Week1\ufffd5mg,2\ufffd5mg"],
   ]),
 ];

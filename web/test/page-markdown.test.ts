@@ -200,9 +200,12 @@ describe("a Markdown record", () => {
     });
 
     test("breaks no line inside a number, at any width", async () => {
-      const value = `${await readGuide("wrapped_doses.md")}\nGive **2** 500\n000 IU or 250-500 mg at once.`;
+      const value =
+        `${await readGuide("wrapped_doses.md")}\nGive **2** 500\n000 IU or 250-500 mg at once.\n\n` +
+        "If it is open, keep it at - 18 °C, and give 3 – 4 tablets while the score is − .5 or less.";
       for (const format of ["markdown", "text"] as const) {
         const numbers = ["50 000 IU", "4 000 mg", "-20 °C", "1 1/2", "250-500", "300 000"];
+        numbers.push("at - 18 °C", "3 – 4", "is − .5");
         if (format === "markdown") numbers.push("2 500 000");
         await getTab().drawRecord({ value, format });
         for (let width = 150; width <= 360; width += 7) {
@@ -215,6 +218,20 @@ describe("a Markdown record", () => {
             );
             assert.ok(occurrences.length > 0 && isWhole, `${number} in ${format} at ${width} px`);
           }
+        }
+      }
+    });
+
+    test("wraps a long list with spaced dashes, but not between a dash and its number", async () => {
+      for (const unit of ["", "mg", " mg"]) {
+        const doses = Array.from({ length: 30 }, (_, index) => `- ${100 + index}${unit}`);
+        const glyphs = await getTab().drawGlyphs({ value: `Steps ${doses.join(" ")}`, format: "markdown" });
+        for (const dose of doses) {
+          const [first = assert.fail(dose), ...others] = findOccurrences(glyphs, dose)[0] ?? [];
+          assert.ok(
+            others.every((glyph) => glyph.isVisible && isOnSameLine(first, glyph)),
+            dose,
+          );
         }
       }
     });

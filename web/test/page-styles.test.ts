@@ -125,6 +125,22 @@ const SPACED_COLUMNS: [string, string, number][] = [
   ]),
   ["<div>Drug\tChild\tAdult<br>Aspirin\t\t300 mg</div>", "Drug\n⇥ Child\n⇥ Adult\nAspirin\n⇥⇥ 300 mg", 1],
   [`<div>Drug\tChild\tAdult<br>Aspirin${"&nbsp;".repeat(16)}1 g</div>`, "Drug\n⇥ Child\n⇥ Adult\nAspirin\n⇥⇥ 1 g", 1],
+  [
+    `<body class="doc-content"><div>${[
+      "Drug\tChild\tAdult",
+      "Paracetamol oral suspension\t250 mg",
+      "Aspirin\t\t&nbsp;300 mg",
+    ]
+      .join("<br>")
+      .replaceAll("\t", "&nbsp;".repeat(8))}</div>`,
+    "Drug\n⇥ Child\n⇥ Adult\nParacetamol oral suspension\n⇥ 250 mg\nAspirin\n⇥⇥ 300 mg",
+    1,
+  ],
+  [
+    "<div>Drug\tChild dose\tAdult dose<br>Aspirin\t\t 300 mg</div>".replaceAll("\t", "&nbsp;".repeat(8)),
+    "Drug\n⇥ Child dose\n⇥ Adult dose\nAspirin\n⇥⇥ 300 mg",
+    1,
+  ],
   ["<div>Tablets: 2\t500 mg</div>", "Tablets: 2\u2003500 mg", 0],
   ["<div>a)\tChild:\t5 mg</div><div>b)\tAdult:\t10 mg</div>", "a) Child: 5 mg\nb) Adult: 10 mg", 0],
   ["<div>Take 2\n\t500 mg</div><div>or\n\tless</div>", "Take 2 500 mg\nor less", 0],

@@ -5,8 +5,12 @@ import type { TextRange } from "./grammar.js";
 /** All line separators but LF. Word uses VT, and text from a PDF file has FF. */
 export const LINE_SEPARATOR_PATTERN = /\r\n?|[\v\f\u0085\u2028\u2029]/g;
 const CONTROL_PATTERN = /[^\P{Cc}\t\n\v\f\r\u0085]|\ufffc/gu;
-/** Captures the digit before invisible characters that more digits follow. */
-const INVISIBLE_INFIX_PATTERN = /(\p{N})[\p{Default_Ignorable_Code_Point}\u200a\ufff9-\ufffb]+(?=[.,٫]?\p{N})/gu;
+/**
+ * Captures the part of a number before invisible characters that more digits follow. A soft hyphen there has two
+ * readings: a point of hyphenation in `25`, or the hyphen of `2-5`.
+ */
+const INVISIBLE_INFIX_PATTERN =
+  /(\p{N}(?:[.,٫](?=\u00ad))?)[\p{Default_Ignorable_Code_Point}\u200a\ufff9-\ufffb]+(?=[.,٫]?\p{N})/gu;
 /** Text from a PDF file can have a soft hyphen for each hyphen or minus sign. Only one inside a word stays invisible. */
 const SOFT_HYPHEN_PATTERN = /(^|[^\p{L}\p{M}])\u00ad|\u00ad(?!\p{L})/gu;
 export const REPLACEMENT_CHARACTER = "\ufffd";
@@ -21,9 +25,10 @@ export function replaceInvisibleCharacters(text: string): string {
   return text.replace(CONTROL_PATTERN, REPLACEMENT_CHARACTER).replace(SOFT_HYPHEN_PATTERN, "$1-");
 }
 
-/** Returns the invisible characters between digits, but for a soft hyphen, which is drawn as a hyphen. */
+/** Returns the invisible characters between digits. */
 export function listInvisibleInfixes(text: string): TextRange[] {
-  return [...text.matchAll(INVISIBLE_INFIX_PATTERN)]
-    .filter(([match]) => !match.includes("\u00ad"))
-    .map(({ 0: match, 1: digit = "", index }) => ({ start: index + digit.length, end: index + match.length }));
+  return [...text.matchAll(INVISIBLE_INFIX_PATTERN)].map(({ 0: match, 1: prefix = "", index }) => ({
+    start: index + prefix.length,
+    end: index + match.length,
+  }));
 }

@@ -28,7 +28,10 @@ import { convertSymbols, SYMBOL_FONT_PATTERN } from "./symbol-fonts.js";
 /** White space that may put text in a column. Two spaces after a sentence do not. */
 const COLUMN_GAP_PATTERN = /\t|(?:^|[^.!?]) {2}/;
 /** The page draws its own borders and margins for these. */
-const OWN_BOX_SELECTOR = "table, thead, tbody, tfoot, tr, ul, ol, blockquote, hr, img";
+const OWN_BOX_SELECTOR = "html, body, table, thead, tbody, tfoot, tr, ul, ol, blockquote, hr, img";
+/** The defaults that Google Docs declares for a run of text. */
+const DEFAULT_DECLARATION_PATTERN =
+  /(?:font-style: normal|font-weight: 400|text-decoration: none|vertical-align: baseline);/g;
 /** A smaller margin or padding is not an indentation. */
 const MIN_INDENT_PX = 12;
 
@@ -42,6 +45,10 @@ interface InheritedStyle {
   /** A value of `white-space` or `white-space-collapse`. */
   whiteSpace: string;
   fontSize: number;
+  /** The total indentation in pixels at the start of a line, of which the page keeps half. */
+  indent: number;
+  /** The further indentation in pixels of a block's first line, which the page drops. */
+  textIndent: number;
   color: Color;
   background: Color;
 }
@@ -51,9 +58,14 @@ const INITIAL_STYLE: InheritedStyle = {
   isStruck: false,
   whiteSpace: "",
   fontSize: 16,
+  indent: 0,
+  textIndent: 0,
   color: BLACK,
   background: WHITE,
 };
+
+/** The style of each text node that `convertStyles` has visited or created. */
+export const textStyles = new WeakMap<Node, InheritedStyle>();
 
 /** Returns whether a style hides its element. */
 export function isHiddenByStyle({ declaration }: ElementStyle): boolean {
@@ -69,6 +81,7 @@ export function convertStyles(element: HTMLElement, styles: ElementStyles, paren
   if (style) {
     checkDeclarations(element, style);
     copyDeclarations(element, style.declaration, inherited, parentStyle);
+    if (!element.dataset.unstyled) removeRedundantDeclarations(style.declaration, inherited, parentStyle);
   }
   // A font whose characters are converted is no longer a dropped style.
   if (inherited.symbolFont) style?.declaration.removeProperty("font-family");
@@ -88,6 +101,19 @@ export function convertStyles(element: HTMLElement, styles: ElementStyles, paren
   if (element.dataset.unstyled && !element.matches("img, hr, br, .omitted") && isEmpty()) {
     element.append(createNotice(element.ownerDocument));
   }
+}
+
+/** A declaration that repeats the inherited or the default value is no change of style inside a number. */
+function removeRedundantDeclarations(
+  declaration: CSSStyleDeclaration,
+  inherited: InheritedStyle,
+  parent: InheritedStyle,
+): void {
+  // The size of a keyword or a function is only estimated.
+  if (inherited.fontSize === parent.fontSize && /^\d/.test(declaration.fontSize)) declaration.fontSize = "";
+  if (inherited.namedFont?.cssText === parent.namedFont?.cssText) declaration.fontFamily = "";
+  if (areSimilar(inherited.color, parent.color, 1)) declaration.color = "";
+  declaration.cssText = declaration.cssText.replace(DEFAULT_DECLARATION_PATTERN, "");
 }
 
 function frameElement(element: HTMLElement, cause: string): void {
@@ -129,6 +155,7 @@ function inheritStyle(element: HTMLElement, style: ElementStyle, parent: Inherit
     inherited.symbolFont = SYMBOL_FONT_PATTERN.test(firstName) ? firstName : "";
     inherited.namedFont = { element, cssText: `font-family: ${declaration.fontFamily}`, isUnicode: !hasUnknownFont };
   }
+  if (getValue("text-indent")) inherited.textIndent = convertToPixels(getValue("text-indent")) || 0;
   inherited.isStruck ||= declaration.textDecorationLine.includes("line-through") && !element.matches("s, del");
   inherited.whiteSpace = getValue("white-space-collapse") || getValue("white-space") || parent.whiteSpace;
   inherited.color = readColor("color", BLACK) ?? parent.color;
@@ -177,7 +204,10 @@ function copyDeclarations(
       const [property, offset] = element.matches("td, th")
         ? ["padding", 8]
         : ["margin", element.matches("li") ? 24 : 0];
-      if (indent >= MIN_INDENT_PX) cssText += `${property}-${name}:${indent / 2 + offset}px;`;
+      if (indent < MIN_INDENT_PX) continue;
+      cssText += `${property}-${name}:${indent / 2 + offset}px;`;
+      const startSide = element.closest<HTMLElement>("[dir]")?.dir === "rtl" ? "right" : "left";
+      if (name === startSide || name === "inline-start") inherited.indent += indent;
     }
   }
   if (cssText) element.dataset.style = cssText;
@@ -185,6 +215,7 @@ function copyDeclarations(
 
 function convertText(node: Text, parent: HTMLElement, style: InheritedStyle): void {
   const { ownerDocument } = node;
+  textStyles.set(node, style);
   if (node.data.trim()) {
     if (style.fontSize === 0 || style.color[3] === 0) {
       node.replaceWith(createNotice(ownerDocument));
@@ -213,7 +244,7 @@ function convertText(node: Text, parent: HTMLElement, style: InheritedStyle): vo
     }
     frameElement(parent, "white-space");
   }
-  const lines = node.data.split("\n");
-  if (lines.length > 1)
-    node.replaceWith(...lines.flatMap((line) => [ownerDocument.createElement("br"), line]).slice(1));
+  const nodes = node.data.split("\n").flatMap((line) => [ownerDocument.createElement("br"), new Text(line)]);
+  for (const lineNode of nodes) textStyles.set(lineNode, style);
+  node.replaceWith(...nodes.slice(1));
 }

@@ -19,9 +19,14 @@ const PREFORMATTED_SELECTOR = "pre, .tpir-text";
 const BREAK_CLASS_NAME = "tpir-break";
 /** The algorithm also reorders Arabic-Indic digits in left-to-right text, and any digits after these controls. */
 const REORDERING_PATTERN = /[\u0660-\u066c\u202b\u202e\u2067]/;
-/** Digits with their sign and the separators between them. */
-const NUMBER_SEQUENCE_PATTERN = /[\p{Pd}+−]?\p{N}+(?:(?:[^\S\n\t]|[\p{Pd}.,/:])\p{N}+)*/gu;
-const GROUPED_NUMBER_PATTERN = /[\p{Pd}+−]?\p{N}+(?:[^\S\n\t](?:\p{N}{3}(?!\p{N})|\p{N}\/\p{N})){0,6}/gu;
+/**
+ * Digits with their sign and the separators between them. A detached sign includes the space before it, because it would
+ * look like a bullet at the start of a line.
+ */
+const NUMBER_SEQUENCE_PATTERN =
+  /(?: ?[\p{Pd}+−] +\.?|[\p{Pd}+−])?\p{N}+(?:(?: ?[\p{Pd}+−] +\.?|[^\S\n\t]|[\p{Pd}.,/:])\p{N}+)*/gu;
+const GROUPED_NUMBER_PATTERN =
+  /(?:[\p{Pd}+−] \.?|[\p{Pd}+−])?\p{N}+(?:[^\S\n\t](?:\p{N}{3}(?!\p{N})|\p{N}\/\p{N})){0,6}/gu;
 const SHORT_UNIT_PATTERN = /^ [°\p{L}]{1,3}(?![\p{L}\p{M}])/u;
 /** A longer sequence would not fit on a phone. It is a list, and may wrap between its numbers. */
 const MAX_UNBROKEN_LENGTH = 24;
@@ -128,12 +133,17 @@ function listMarkers(line: string, lineOffset: number, isRightToLeft: boolean): 
 
 /** Returns the numbers in which a browser could otherwise break the line. A table has no width to spare for units. */
 function listUnbrokenRanges(text: string, includesUnits: boolean): TextRange[] {
+  let previousEnd = 0;
   return [...text.matchAll(NUMBER_SEQUENCE_PATTERN)].flatMap(({ 0: sequence, index: offset }) => {
     const isList = sequence.length > MAX_UNBROKEN_LENGTH;
     return [...sequence.matchAll(isList ? GROUPED_NUMBER_PATTERN : /.+/gs)].flatMap(({ 0: number, index }) => {
       const [start, end] = [offset + index, offset + index + number.length];
       const unit = (includesUnits && SHORT_UNIT_PATTERN.exec(text.slice(end, end + 5))?.[0]) || "";
-      return /[\s\p{Pd}/]/u.test(number + unit) ? [{ start, end: end + unit.length }] : [];
+      if (!/[\s\p{Pd}/]/u.test(number + unit)) return [];
+      // In `5 mg - 10 mg - 20 mg`, only the space before each dash can wrap.
+      const wrapsAtStart = number.startsWith(" ") && !/\s/.test(text.slice(previousEnd, start));
+      previousEnd = end + unit.length;
+      return [{ start: start + Number(wrapsAtStart), end: previousEnd }];
     });
   });
 }

@@ -67,7 +67,7 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
     box.setAttribute("aria-label", box.matches(".done") ? messages.taskDone : messages.taskOpen);
   }
   for (const list of container.querySelectorAll("ol")) keepListNumbers(list);
-  arrangeSpacedColumns(container, format);
+  arrangeSpacedColumns(container, format, body.matches(".doc-content"));
   for (const block of container.querySelectorAll("pre")) {
     const hasOnlyText = !block.querySelector(':not(code), [data-unstyled]:not([data-unstyled=""])');
     const content = hasOnlyText

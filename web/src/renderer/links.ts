@@ -3,7 +3,7 @@
 
 import type { RenderOptions } from "./options.js";
 
-const EXTERNAL_PROTOCOLS = ["https:", "http:", "mailto:", "tel:"];
+const EXTERNAL_PROTOCOLS = ["https:", "http:", "mailto:", "tel:", "sms:", "geo:"];
 /** The sanitizer gives every `id` this prefix. */
 const ID_PREFIX = "user-content-";
 

@@ -11,7 +11,7 @@ export interface RenderableRecord {
 }
 
 export interface RenderOptions {
-  /** Called when the reader activates an `https`, `http`, `mailto` or `tel` link. Following it is not private. */
+  /** Called when the reader activates an `https`, `http`, `mailto`, `tel`, `sms` or `geo` link. Following it is not private. */
   onExternalLink?: (url: URL) => void;
   /** Called when the reader activates a relative link, which names the key of another record. */
   onKeyLink?: (key: string) => void;

@@ -32,6 +32,8 @@ const SANITIZER_CONFIG: Config & { RETURN_DOM: true } = {
     "align alt class colspan data-marker dir hidden href id lang open reversed rowspan scope src start title type value".split(
       " ",
     ),
+  // The protocols of links.ts, or a relative URL. The default pattern lacks `geo`.
+  ALLOWED_URI_REGEXP: /^(?:(?:https?|mailto|tel|sms|geo):|[^a-z]|[a-z+.-]+(?:[^a-z+.:-]|$))/i,
   ALLOW_ARIA_ATTR: false,
   ALLOW_DATA_ATTR: false,
   ADD_URI_SAFE_ATTR: ["data-marker"],

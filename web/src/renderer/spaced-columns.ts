@@ -28,10 +28,14 @@ interface Line extends SpacedLine {
   isRow: boolean;
 }
 
-/** If `body` has several rows, keeps their fields from wrapping under other headings. One row alone has no columns. */
-export function arrangeSpacedColumns(body: HTMLElement, format: MarkupFormat): void {
+/**
+ * If `body` has several rows, keeps their fields from wrapping under other headings. One row alone has no columns. With
+ * `isGoogleDocsExport`, each `SPACES_PER_TAB` consecutive no-break spaces are a tab, and so declare no position.
+ */
+export function arrangeSpacedColumns(body: HTMLElement, format: MarkupFormat, isGoogleDocsExport: boolean): void {
+  const tabPattern = isGoogleDocsExport ? /\t|\u00a0{8}/ : /\t/;
   const blocks = [body, ...body.querySelectorAll<HTMLElement>(`:not(${INLINE_SELECTOR}, br, pre, pre *)`)];
-  const blockLines = blocks.map((block) => ({ block, lines: listLines(readInlineText(block), format) }));
+  const blockLines = blocks.map((block) => ({ block, lines: listLines(readInlineText(block), format, tabPattern) }));
   const allLines = blockLines.flatMap(({ lines }) => lines);
   // After a row, a line that starts with a gap is a row whose first field is empty.
   for (const [index, line] of allLines.entries())
@@ -39,7 +43,9 @@ export function arrangeSpacedColumns(body: HTMLElement, format: MarkupFormat): v
   const rowCount = allLines.filter((line) => line.isRow).length;
   const spacedRows = allLines.filter(isSpacedRow);
   const spaceCounts = new Set(spacedRows.flatMap(({ gaps }) => gaps.map((gap) => gap.spaceCount)));
-  const positionedRows = new Set(spacedRows.length > 1 && spaceCounts.size > 1 ? spacedRows : []);
+  // A fragment of a Google Docs export does not identify its source, so runs that could all be its tabs declare no position.
+  const hasPositions = spaceCounts.size > 1 && [...spaceCounts].some((count) => count % SPACES_PER_TAB > 0);
+  const positionedRows = new Set(spacedRows.length > 1 && hasPositions ? spacedRows : []);
   const range = new Range();
   for (const { block, lines } of blockLines.filter(({ lines }) => lines.some(({ gaps }) => gaps.length > 0))) {
     const inlineText = readInlineText(block);
@@ -81,7 +87,7 @@ function widenNumberGaps({ gaps }: Line, text: string): TextEdit[] {
 }
 
 /** Returns the lines of a block that have text. */
-function listLines({ text, nodes }: InlineText, format: MarkupFormat): Line[] {
+function listLines({ text, nodes }: InlineText, format: MarkupFormat, tabPattern: RegExp): Line[] {
   // A tab beside a line feed of the source only indents that source.
   const sourceBreaks = new Set(
     nodes.flatMap(({ node, start }) => Array.from(node.data.matchAll(/\n/g), ({ index }) => start + index)),
@@ -95,12 +101,12 @@ function listLines({ text, nodes }: InlineText, format: MarkupFormat): Line[] {
       const isSourceIndent = Array.from(spaces, (_, offset) => start + offset).some((offset) =>
         sourceBreaks.has(offset),
       );
-      const tabCount = isSourceIndent ? 0 : spaces.split("\t").length - 1;
+      const tabCount = isSourceIndent ? 0 : spaces.split(tabPattern).length - 1;
       const minSpaceCount = /[.!?]/.test(content.charAt(index - 1)) ? 4 : 2;
       const spaceCount = tabCount > 0 ? 0 : spaces.replace(/[ \t]/g, "").length;
       if (tabCount === 0 && spaceCount < minSpaceCount) continue;
       const startsLine = index === 0;
-      const symbols = TAB_SYMBOL.repeat(tabCount || Math.ceil(spaces.length / SPACES_PER_TAB));
+      const symbols = TAB_SYMBOL.repeat(tabCount || Math.ceil(spaceCount / SPACES_PER_TAB));
       gaps.push({ start, end, startsLine, spaceCount, replacement: `${startsLine ? "" : "\u2028"}${symbols} ` });
       if (startsLine || (index < 40 && LIST_MARKER_PATTERN.test(content.slice(0, index)))) continue;
       // A word processor saves its tabs in HTML, but no view of Markdown has columns of tabs.

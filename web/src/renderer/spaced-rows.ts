@@ -1,5 +1,7 @@
 // Draws lines whose spaces position their fields as a wide screen does: every space is kept, and the rows scroll together.
+// A field's position also depends on the record's font sizes, fixed-width fonts and indentation, so these rows keep them.
 
+import { textStyles } from "./converted-styles.js";
 import { createElement } from "./elements.js";
 import type { TextRange } from "./grammar.js";
 import { type InlineText, readInlineText } from "./inline-text.js";
@@ -9,6 +11,9 @@ import { LAST_CELL_COLUMN_COUNT } from "./text.js";
 export interface SpacedLine extends TextRange {
   gaps: TextRange[];
 }
+
+/** The fixed-width families of text-fonts.ts. The page names no font of a record, because a system may download it. */
+const FIXED_WIDTH_FONT_PATTERN = /cou[rs]i|consol|menlo|monaco|mono(?!t)|\bcode|s typew/i;
 
 type InlinePart = TextRange & { node: Node };
 
@@ -27,14 +32,26 @@ export function createSpacedRows(block: HTMLElement, lines: SpacedLine[], range:
     const last = parts.at(-1)?.node;
     if (last instanceof Text) range.setEnd(last, end - (parts.at(-1)?.start ?? 0));
     else if (last) range.setEndAfter(last);
-    setRangeStart(range, parts, start);
+    const offsets = [0, ...gaps.flatMap((gap) => [gap.start - start, gap.end - start])].reverse();
+    // The styles are read before the extraction, which copies text nodes. The last offset is the start of the row.
+    const styles = offsets.map((offset) => {
+      setRangeStart(range, parts, start + offset);
+      return textStyles.get(range.startContainer);
+    });
     const row = createElement("div", { className: "row spaced" }, [range.extractContents()]);
     row.dataset.unstyled = "spaces";
     range.insertNode(row);
     // The row is a block, which ends its line.
     lineBreak?.parentNode?.removeChild(lineBreak);
-    const offsets = gaps.flatMap((gap) => [gap.start - start, gap.end - start]);
-    splitRow(row, offsets, range);
+    const { indent = 0, textIndent = 0 } = styles.at(-1) ?? {};
+    // The row's ancestors have half of `indent`. Lengths in `em` shrink with the row.
+    row.style.marginInlineStart = `calc(${Math.max(0, indent + (start ? 0 : textIndent)) / 16}em - ${indent / 2}px)`;
+    for (const [index, cell] of splitRow(row, offsets, range).entries()) {
+      const { fontSize = 16, namedFont } = styles[index] ?? {};
+      cell.style.fontSize = `${fontSize / 16}em`;
+      if (FIXED_WIDTH_FONT_PATTERN.test(namedFont?.cssText ?? "")) cell.style.fontFamily = "ui-monospace, monospace";
+      row.prepend(cell);
+    }
   }
 }
 
@@ -52,18 +69,18 @@ export function wrapSpacedRows(root: HTMLElement): void {
   for (const node of content) wrapper.append(node);
 }
 
-/** `offsets` has the start and the end of each gap in `row`. */
-function splitRow(row: HTMLElement, offsets: number[], range: Range): void {
+/** Moves the content of `row` into a cell for each of `offsets`, which descend and start each field and each gap. */
+function splitRow(row: HTMLElement, offsets: number[], range: Range): HTMLElement[] {
   const parts = listParts(readInlineText(row));
-  const cells = [...[0, ...offsets].entries()].reverse().map(([index, offset]) => {
+  const cells = offsets.map((offset, index) => {
     range.selectNodeContents(row);
     if (offset > 0) setRangeStart(range, parts, offset);
-    const className = index === offsets.length ? "cell last" : index % 2 === 1 ? "cell gap" : "cell";
+    const className = index === 0 ? "cell last" : index % 2 === 1 ? "cell gap" : "cell";
     return createElement("span", { className }, [range.extractContents()]);
   });
   const columnCount = Math.min(cells[0]?.textContent?.length ?? 0, LAST_CELL_COLUMN_COUNT);
   cells[0]?.style.setProperty("--column-count", String(columnCount));
-  for (const cell of cells.reverse()) row.append(cell);
+  return cells;
 }
 
 function listParts({ nodes, objects }: InlineText): InlinePart[] {

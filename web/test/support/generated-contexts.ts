@@ -48,7 +48,10 @@ export function generateContext(seed: number): GeneratedContext {
     return [
       { text: `${pickItem(PRECEDING_WORDS)} ${spaced} ${pickItem(FOLLOWING_WORDS)}`, expectedValue: spaced },
       { text: `אדרנלין ${ratio} ${pickItem(FOLLOWING_WORDS)}`, expectedValue: ratio },
-      { text: `Give ${hyphenated.replaceAll("-", "\u00ad")} only`, expectedValue: hyphenated },
+      {
+        text: `Give ${hyphenated.replaceAll("-", "\u00ad")} only`,
+        expectedValue: hyphenated.replace(/(\d)-(?=\d)/, "$1\ufffd"),
+      },
     ];
   });
 
