@@ -98,6 +98,7 @@ pub(super) enum FailureCause {
 
 struct Failure {
     cause: FailureCause,
+    recorded_at: Duration,
     /// From this time a valid view ends the failure.
     until: Duration,
 }
@@ -185,18 +186,20 @@ impl Relays {
         })
     }
 
-    /// Ends the failure that would have ended first. A client without the direct path has nothing better to try.
+    /// Ends the oldest failure, so that repeated calls try each relay in turn. A client without the direct path has nothing
+    /// better to try.
     pub(super) fn restore_one_relay(&mut self) {
-        let relay = self.relays.iter_mut().min_by_key(|relay| relay.failure.as_ref().map(|failure| failure.until));
+        let relay =
+            self.relays.iter_mut().min_by_key(|relay| relay.failure.as_ref().map(|failure| failure.recorded_at));
         if let Some(relay) = relay.filter(|relay| relay.failure.is_some()) {
             (relay.failure, relay.view, relay.downloads) = (None, None, Vec::new());
         }
     }
 
-    /// Returns the cause of the failure that ends last.
+    /// Returns the cause of the latest failure.
     pub(super) fn find_failure_cause(&self) -> Option<FailureCause> {
         let failures = self.relays.iter().filter_map(|relay| relay.failure.as_ref());
-        failures.max_by_key(|failure| failure.until).map(|failure| failure.cause)
+        failures.max_by_key(|failure| failure.recorded_at).map(|failure| failure.cause)
     }
 
     pub(super) fn record_overload(&mut self, relay_index: usize, retry_after: Duration, now: Duration) {
@@ -247,7 +250,7 @@ impl Relay {
         if self.failure.as_ref().is_none_or(|failure| now >= failure.until) {
             let avoidance = MAX_AVOIDANCE.min(MIN_AVOIDANCE * (1 << self.failure_count.min(u8::BITS)));
             (self.failure, self.failure_count) =
-                (Some(Failure { cause, until: now + avoidance }), self.failure_count + 1);
+                (Some(Failure { cause, recorded_at: now, until: now + avoidance }), self.failure_count + 1);
         }
     }
 

@@ -283,3 +283,21 @@ fn a_client_on_a_fast_link_waits_only_a_second_for_its_last_relay() {
     let (_, latency) = client.run_lookup(&generate_key(1)).unwrap();
     assert!(latency < Duration::from_secs(4), "{latency:?}");
 }
+
+#[test]
+fn without_the_fallback_a_relay_that_is_still_avoided_replaces_one_that_has_just_failed() {
+    let (model, swap_time) = (Model::new(), START_TIME + Duration::from_secs(40));
+    for first_down_url in RELAY_URLS {
+        let mut honest = model.clone();
+        let mut client = TestClient::new(&model, false, |request| {
+            let is_down = (request.url == first_down_url) == (request.time < swap_time);
+            if is_down { Response::CONNECTION_REFUSED } else { honest.handle_request(request) }
+        });
+        // The same seeds make the client choose the relay that is down in one of the two iterations.
+        super::driver::SEED.set(0);
+        while client.now < swap_time + Duration::from_secs(2) {
+            assert!(client.run_lookup(&generate_key(0)).is_ok(), "{first_down_url} at {:?}", client.now);
+            client.now += Duration::from_millis(500);
+        }
+    }
+}
