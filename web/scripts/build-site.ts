@@ -25,6 +25,15 @@ const SPLIT_MODULE_PLUGIN: Plugin = {
     })),
 };
 
+/** Makes the inline script and the main one share the copy of the English messages in index.html. */
+const SHARED_MESSAGES_PLUGIN: Plugin = {
+  name: "shared-messages",
+  setup: ({ onLoad }) =>
+    onLoad({ filter: /[\\/]page[\\/]messages\.json$/ }, () => ({
+      contents: 'export default JSON.parse(document.getElementById("english-messages").text)',
+    })),
+};
+
 async function writeCompressedFiles(name: string, content: Uint8Array | string): Promise<string> {
   const path = `${OUTPUT_DIRECTORY}/${name}`;
   await writeFile(path, content);
@@ -59,7 +68,8 @@ function createPagePlugin(rendererName: string): Plugin {
 
 /** `assetNames` maps the plain names in index.html to those of the files. */
 async function buildHtml(assetNames: Map<string, string>): Promise<string> {
-  const [script, style] = [await bundleFile("page/inline.ts"), await bundleFile("page/style.css")];
+  const script = await bundleFile("page/inline.ts", { plugins: [SHARED_MESSAGES_PLUGIN] });
+  const style = await bundleFile("page/style.css");
   const workerSource = await bundleWorker("src/workers/browser-main.ts", {
     format: "iife",
     plugins: [SPLIT_MODULE_PLUGIN],
@@ -78,13 +88,17 @@ async function buildHtml(assetNames: Map<string, string>): Promise<string> {
     .replace("%INLINE_STYLE_HASH%", formatHash(style))
     .replace("<style data-inline>", () => `<style>${style}`)
     .replace("<script data-inline>", () => `<script>${script}`)
+    .replace('id="english-messages">', (tag) => tag + JSON.stringify(messages).replaceAll("<", "\\u003c"))
     .replace('id="worker-source">', (tag) => tag + workerSource);
 }
 
 await mkdir(OUTPUT_DIRECTORY, { recursive: true });
 const scriptOptions: BuildOptions = {
   format: "esm",
-  plugins: [createPagePlugin(await writeAsset("renderer.js", await readFile("lib/renderer.js")))],
+  plugins: [
+    SHARED_MESSAGES_PLUGIN,
+    createPagePlugin(await writeAsset("renderer.js", await readFile("lib/renderer.js"))),
+  ],
 };
 await writeCompressedFiles("icon.svg", await readFile("page/icon.svg"));
 const assetNames = new Map<string, string>();
