@@ -15,6 +15,7 @@ import { settings } from "./settings.js";
 import { takeSharedKey } from "./shared-link.js";
 import { config, pendingClient, pendingRenderer, runRequest } from "./startup.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
+import { warmUpDrawing } from "./warm-up.js";
 
 interface Action {
   kind: "searching" | "opening" | "locating";
@@ -192,6 +193,11 @@ getElement("operators").textContent = formatMessage("operators", { names: operat
 // On load, because a request on focus or on a keystroke would show operators how long the term took to type.
 const pendingPreparation = pendingClient.then((client) => (currentAction ? undefined : client.prepare("search")));
 Promise.all([pendingPreparation, pendingRenderer]).catch(() => showMessage("alert", formatMessage("errorStart")));
+// The timer lets a link's lookup reach the network worker first. The line above reports a failure.
+Promise.all([pendingRenderer, pendingClient]).then(
+  ([renderer]) => setTimeout(() => warmUpDrawing(renderer)),
+  () => {},
+);
 connectHome({
   // A reader who came by a link, or has already started, is not made to share the connection with this lookup.
   pendingStart: pendingPreparation.then(() => !hasStartedAction),

@@ -1,6 +1,7 @@
 // Creates the client and loads the renderer, from the downloads that prefetch.ts has started.
 
 import { type Client, type ClientConfig, createClient, RefusalError } from "../src/browser.js";
+import { prepareDatabase } from "../src/floor/indexeddb-store.js";
 import { getElement, readMetaJson } from "./dom.js";
 
 const { module, clock, view } = tpirPrefetch;
@@ -10,6 +11,9 @@ function readMetaUrl(id: string): string {
 }
 
 export const config = readMetaJson<ClientConfig>("config");
+
+// No lookup starts before the floor has been read, and the module is still loading.
+prepareDatabase();
 
 export const pendingClient = createClient(config, {
   module,

@@ -60,10 +60,8 @@ export class Client {
     let [config, pendingView] = [configuration, options.prefetchedView];
     const register = async (): Promise<Registration> => {
       const workers = await getWorkers();
-      let clockOffsetMs = await (typeof clockSource === "function" ? clockSource() : clockSource);
-      // It is outdated when workers are replaced.
-      const prefetchedView = await pendingView;
-      pendingView = undefined;
+      // The worker reads its stored state while a function's result and the view are still on their way.
+      let clockOffsetMs = typeof clockSource === "function" ? 0 : await clockSource;
       const clientId = workers.allocateId();
       workers.clients.set(clientId, state);
       try {
@@ -82,16 +80,21 @@ export class Client {
           hasDeviceAllowance,
           deferredCodeUrl,
           searchModuleUrl,
-          prefetchedView,
         } as const;
         await workers.retainProcess(workers.network.callMethod("addClient", clientId, settings));
-        if (typeof clockSource !== "function") return { workers, clientId, updateClockOffset: undefined };
-        const updateClockOffset = async (): Promise<void> => {
-          const offsetMs = await clockSource();
-          if (offsetMs === clockOffsetMs) return;
-          clockOffsetMs = offsetMs;
-          await workers.network.callMethod("setClockOffset", clientId, offsetMs);
-        };
+        const updateClockOffset =
+          typeof clockSource === "function"
+            ? async (): Promise<void> => {
+                const offsetMs = await clockSource();
+                if (offsetMs === clockOffsetMs) return;
+                clockOffsetMs = offsetMs;
+                await workers.network.callMethod("setClockOffset", clientId, offsetMs);
+              }
+            : undefined;
+        const [view] = await Promise.all([pendingView, updateClockOffset?.()]);
+        // It is outdated when workers are replaced.
+        pendingView = undefined;
+        if (view) await workers.network.callMethod("importView", clientId, view);
         return { workers, clientId, updateClockOffset };
       } catch (cause) {
         workers.clients.delete(clientId);

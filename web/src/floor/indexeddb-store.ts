@@ -99,6 +99,14 @@ function isDenial(error: unknown): boolean {
   return !globalThis.indexedDB;
 }
 
+/** Creates the database ahead of its first use, which then reports any error. */
+export function prepareDatabase(): void {
+  openDatabase().then(
+    (database) => database.close(),
+    () => {},
+  );
+}
+
 function openDatabase(): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
     const request = indexedDB.open(DATABASE_NAME, DATABASE_VERSION);

@@ -18,7 +18,7 @@ import { measureAllowanceMs } from "./device-allowance.js";
 import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
 import { LookupPreparation } from "./lookup-preparation.js";
 import { measureRoundDelayMs } from "./search-bindings.js";
-import { SearchModuleLoader } from "./search-module.js";
+import { SearchModuleLoader, warmUpSearchCode } from "./search-module.js";
 import type { StallMonitor } from "./stall-monitor.js";
 import { type SessionState, StoredState } from "./stored-state.js";
 import type { Transport } from "./transport.js";
@@ -65,7 +65,6 @@ export interface ClientSettings {
   hasDeviceAllowance?: boolean | undefined;
   deferredCodeUrl?: string | undefined;
   searchModuleUrl?: string | undefined;
-  prefetchedView?: PrefetchedView | undefined;
 }
 
 export interface OperationSettings {
@@ -133,7 +132,6 @@ export class NetworkService {
     );
     this.#drivers.set(clientId, driver);
     this.#settings.set(driver, settings);
-    if (settings.prefetchedView) driver.importView(settings.prefetchedView);
     if (settings.searchModuleUrl) {
       // The decoder may be busy with a late job, so nothing waits for it. A search's job reports its failure.
       this.#searchModule ??= new SearchModuleLoader(settings.searchModuleUrl, (module) => {
@@ -141,6 +139,10 @@ export class NetworkService {
       });
     }
     await driver.waitForStoredState();
+  }
+
+  importView(clientId: number, view: PrefetchedView): void {
+    this.#getDriver(clientId).importView(view);
   }
 
   setClockOffset(clientId: number, offsetMs: number): void {
@@ -163,8 +165,8 @@ export class NetworkService {
   async prepareClient(clientId: number, operation?: Operation): Promise<void> {
     const [driver, startCount] = [this.#getDriver(clientId), this.#startCount];
     const deferredCode = this.#deferredCode?.loadCode();
-    // The workload makes the host compile code that a search would otherwise wait for. The next search reports a failure.
-    if (operation !== "get") this.#searchModule?.loadModule().then(measureRoundDelayMs, () => {});
+    // The next search reports a failure.
+    if (operation !== "get") this.#searchModule?.loadModule().then(warmUpSearchCode, () => {});
     // The next operation loads it again, and reports a failure.
     if (deferredCode && (await deferredCode.catch(() => "failed"))) return;
     await driver.prepare(operation);

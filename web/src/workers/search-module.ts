@@ -1,7 +1,15 @@
 // The page's second module, which a link to a guide need not wait for. In the package, the first one has its code.
 
 import { fetchModule } from "./deferred-code.js";
-import { initSearchModule } from "./search-bindings.js";
+import { initSearchModule, measureRoundDelayMs } from "./search-bindings.js";
+
+/** After this many measurements, V8 has optimised the functions that they run. */
+const WARM_UP_COUNT = 3;
+
+/** Makes the host compile and optimise the costliest part of a search. Both workers share that machine code. */
+export function warmUpSearchCode(): void {
+  for (let count = 0; count < WARM_UP_COUNT; count++) measureRoundDelayMs();
+}
 
 export class SearchModuleLoader {
   readonly #url: string;
