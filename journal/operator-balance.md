@@ -21,7 +21,7 @@ A lying relay gains nothing, since it could already name any quorum. Two liars t
 the loop's rate is 3.6 a second. Readers act 0.3 s late, and the product of the two must stay below 1.57. A second average over 3 s adds three times that gain
 for lasting differences, at about 15 degrees of phase. These were calculated, checked in the unit test's model, and not tuned.
 
-**The gain is not proven.** Relays with and without the penalties alternated four times at 15,000 lookups a second, for 35 or 40 s each. Those without were of commit dbe56016, with
+**At saturation they show no gain.** Relays with and without the penalties alternated four times at 15,000 lookups a second, for 35 or 40 s each. Those without were of commit dbe56016, with
 every penalty forced to zero.
 
 | | p50 ms | p99 ms | Refused |
@@ -31,7 +31,16 @@ every penalty forced to zero.
 
 Both follow the time stolen from the hosts in each run. The penalties do equalise the queues: in the first run with them, 27% to 35% of each operator's answers took over 150 ms, although two hosts
 had lost over half of their vCPUs. But avoidance after late answers already moves load, at the price of second attempts, and at this rate every operator is nearly full. p99 was higher with the penalties in
-three pairs of four. We kept them for the model's result and the smaller worst case. Repeat the comparison on dedicated hosts, and remove them if it shows no gain.
+three pairs of four.
+
+**Below saturation they help, so they stay.** On new hosts, three alternated pairs ran at 12,000 a second for 25 s, at commit 7faba1b9. The rule for keeping them was written first (`multi-host-run.md`).
+
+| | p50 ms | p99 ms | Refused or timed out |
+|---|---|---|---|
+| With | 210; 215; 175 | 2,250; 1,450; 1,450 | 140; 0; 81 |
+| Without | 270; 245; 220 | 3,250; 1,100; 1,650 | 1,343; 0; 216 |
+
+The typical query took 117, 148 and 113 ms with them, and 164, 172 and 134 without. The tails are those of slow generators and relays, and say little about the penalties.
 
 ## Liars
 
