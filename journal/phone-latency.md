@@ -178,43 +178,45 @@ about 1 s into the third stage, kept them off without flapping, and turned them 
 - That a preload at the top of the page leaves early. The whole page was one TLS record, so the browser read none of it until its end.
 - That separating operands would gain 5% at most. The local variables' indices alone gave more.
 
+## The third round
+
+The page of 7faba1b9 alternated with each variant on four Zen 5 vCPUs, which it shared with the cluster, while the host's load average was over 100. A visit's
+total varied by about 50 ms there, which hides every gain below. The figures are therefore medians of single steps, from 4 to 8 visits with timestamps in the page and its workers.
+
+| Change | Step | Before, ms | After, ms |
+|---|---|---|---|
+| Fixed text is drawn once while the page waits | From the result to the guide's frame | 14 to 24 | 10 to 14 |
+| | The same with a quarter of the CPU | 62 | 42 |
+| | From the result to the frame with the hits | 21 to 25 | 16 to 18 |
+| | From Submit to the network worker. The first formatting of a byte count was probably most of it | 19 to 21 | 4 |
+| The floor's database is created while the module loads | Reading the floor in a first visit | 24 to 36 | 17 to 19 |
+| The floor is read before the view has arrived | From the view to the lookup's start, a day later | 34 to 44 | 9 |
+| One copy of the English messages | 1.8 KB of a first visit, by calculation | 9 | 0 |
+| The search's reference workload runs three times at the load, not once | The run that precedes a search | 9 to 11 | 7 to 8 |
+
+The round delay is 25 ms instead of 50 if the workload takes under 3.1 ms, which would save a search 50 ms. On that host it did so in 1 search of 16 after the change, and in none of 16 before.
+
+| Rejected | Result | Reason |
+|---|---|---|
+| `opt-level = 3` for `tpir-search` | The workload's runs took 5.5 to 11 ms, against 6.4 to 14 | The package grew from 322 to 346 KB, and its limit is 350 |
+| A device allowance in steps of 10 ms | 10 ms for a guide and 40 ms for a search, by calculation | A first ranking took 28 ms and at most 52, and its deadline would be 65 to 90 ms. A record took 8 and at most 25. A miss is a refusal, and the reader's repetition is visible |
+| The directory's request after `scheduler.postTask`, not after a timer | It followed the keys' request by 82 ms, against 89 | Long tasks delay it, and not its priority |
+| The same request when parsing ends | 15 ms against 141, but the guide after 1,842 ms against 1,819 | A day later the upload is the limit, and not the directory |
+| The warm-up as soon as the renderer has loaded | A day later, the query left about 80 ms later on the fast link | It now follows the start of the lookup |
+| Other parameters for Brotli | At most 0.2 KB | |
+
+### What the missed targets would need
+
+- **A day later.** The keys arrive after four round trips, at about 700 ms. Five masks then upload for 450 ms, and the row follows 305 ms later. That is 1,455 ms without any computation or
+  deadline. Only a page that is used from the cache, and that gets the view together with the keys, can meet 1.5 s.
+- **A search.** The two uploads and a round trip take 610 ms, and the two deadlines 200 ms with a round delay of 50 ms. With 25 ms, the sum leaves 40 ms for everything else.
+- **A tap on the fast link.** A copy of the emulator in which the relay does not restart slow start gave 246 ms against 295, and 594 ms against 663 on the slow link, in five visits each.
+  That models `net.ipv4.tcp_slow_start_after_idle = 0`. It is a setting of the host, which the relay does not make, so the published figures keep Linux's default. No real socket was measured.
+
 ## Not yet tried
 
-- A day later, the floor is 1.6 s while the page must be revalidated. A page that is used from the cache would save one more round trip, but would delay a fix of its code by a visit.
-- `net.ipv4.tcp_slow_start_after_idle = 0` on the relay. By calculation a tap gains 75 ms on the slow link and 50 ms on the fast one, which would meet that target. The emulated link keeps Linux's default.
+- A page that is used from the cache. It would delay a fix of its code by a visit.
 - The view in the page's reply, which would save a round trip if the keys and the directory are cached.
+- Brotli for the page itself would remove 3 KB, or 15 ms of a link. `tpir web export` would need an encoder.
+- The script and the renderer both have the code that draws a title, which is 10 KB before compression. A shared file would save a link about 20 ms.
 - A renderer in two parts. Plain text would gain about 0.1 s, and Markdown and HTML would lose more.
-
-## Rules and constants of release 0.4.0
-
-### Three masks early
-
-| Rule | Enforced by |
-|---|---|
-| The masks are completed once. A second completion would reveal both rows | A type that cannot be copied or stored, and that the next lookup or search consumes. It is never part of a session |
-| They leave after the page's load, and behind every search's queries, whatever its term | The network worker, which never sees a result. The ranking could delay them on a shared core, so it starts only when their reply has begun, or when they have been cancelled after at least 1.5 s |
-| They are used for at most 20 s, on the monotonic and on the wall clock | The completion. With the lease of 30 s, that keeps the 60 s of [P3](../docs/threat-model.md#p3-durability-and-freshness) |
-| A new root document or a higher floor discards them | The completion |
-| After a failure, a wrong answer or at least 1.5 s of silence, ordinary attempts follow with new masks | The state machine |
-
-A view advises against early masks while the relay sheds lookups or the third-largest backlog is 30% or more, and for 30 s afterwards.
-The prepared operation then sends five masks, and still reuses the view for 20 s. Native clients send no masks early.
-
-### Loading
-
-The page starts its downloads while it is being parsed, in the order in which it needs them. They depend on whether the visit follows a
-[link](../docs/browsing.md#sharing-clearing-and-printing), and never on a key, a term or a record.
-
-| Order | A link to a guide | Any other visit |
-|---|---|---|
-| 1 | The script, the lookup module, the origin's time and the relay's view | The same |
-| 2 | The operators' keys, and the records' directory, during which the [query starts to upload](../docs/relay.md#a-query-that-starts-early) | The keys, and the index's directory, dictionary and public page |
-| 3 | The renderer and the dictionary | The renderer |
-| 4 | The deferred code and the search module, once the row has arrived | The deferred code, the search module, [three masks](../docs/relay.md#three-masks-early) of a search, and the records' metadata |
-
-The *deferred code* is the part of the lookup module that a first lookup through a working relay does not run, such as the direct path, the full query and
-a change of root document. A lookup that needs it sooner waits for it, and fails if the page's origin does not deliver it. A page without relays requests it at the start.
-
-The queries of every search are followed by three masks of a lookup, so the guide that a reader taps may be up to 20 s older
-than the tap. If a relay [serves the page](../docs/deployment.md#the-page-on-a-relay), all of this uses one connection, and the reply for the page
-names the keys and the directory in its `Server-Timing` header, which saves a round trip.
