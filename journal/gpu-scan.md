@@ -109,3 +109,15 @@ H200, driver 580.178, 16 Xeon vCPUs, commit b9eb5a20. `scripts/test-gpu` passed 
 
 At the high edit rate, the engine now keeps 76 to 82% of its peak with `wgmma` and 92% with `mma`, against under 31% and 45 to 61% before.
 The GPU was withdrawn before a cluster had been measured behind a relay, or with two liars at a high rate.
+
+## Behind a relay
+
+The run was prepared for commit 7faba1b9 and rehearsed on the emulator, but no GPU could be had in several tries ten minutes apart. K30 stays open.
+The next run should alternate the devices three times, on the text table of 2M x 4 KB:
+
+```sh
+tpir cluster up --dir DIR --detach --import TEXT_TABLE --browser-tls --device cuda:0
+scripts/measure-device DIR cuda:0 -- --browser --stall-share 0.02 --max-keys 50000 --rate 600,1000,1600,2300    # and with `cpu`, from 100
+# The load of K30, after removing relay_urls from DIR/client.toml:
+scripts/measure-device DIR cuda:0 -- --stall-share 0.02 --corrupt-operators 1,2 --rate 4500,10000,14000,15000
+```

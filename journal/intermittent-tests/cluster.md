@@ -24,6 +24,20 @@ load average of 240, against a limit of 0.5. Lookups that start before the first
 `scripts/test` ran the Rust tests beside the browsers, the Kotlin compiler, the real data and the fault schedule. Now only the last two overlap. No
 test's limits or workload changed.
 
+### The rolling restart on two vCPUs
+
+`rolling_restart_of_every_role_fails_no_request` later failed once more on a busy host, and that output was lost. It was then repeated with its 40 nodes on two vCPUs.
+
+| Competing load on those vCPUs | Passed | Failed | The generator's start delay at p99 |
+|---|---|---|---|
+| Up to seven busy loops in the test's session | 21 | 0 | Not recorded |
+| A second copy of the test | 0 | 4 | 2.1 to 12 s |
+| Two or four busy loops, each in its own session | 0 | 2 | 22 and 57 s |
+
+Linux's autogroup scheduling shares the CPU equally among sessions, so in the last row all nodes together start with a third or a fifth of it. Each failure was a
+refusal without CPU time. None had a wrong answer or a lost edit, and none came with a punctual generator. That probably explains the lost failure too, so nothing
+was changed. `scripts/test` gives each test about three cores.
+
 ## Runs
 
 | Tests | Passed | Failed |
