@@ -12,6 +12,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import os
 import random
 import subprocess
 import sys
@@ -102,6 +103,13 @@ class Workload:
             return time.monotonic() - start_time, sorted(edit.result() for edit in edits)
 
 
+def read_leader_costs(cluster: Cluster, leader: str) -> tuple[float, float]:
+    """Returns the CPU seconds of the process `leader`, and the megabytes of rows that its versions have changed."""
+    fields = Path(f"/proc/{cluster.processes[leader].pid}/stat").read_text().rpartition(")")[2].split()
+    changed_bytes = cluster.read_metric(leader, "tpir_publisher_changed_bytes_total") or 0
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), changed_bytes / 1e6
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("table", type=Path)
@@ -123,10 +131,16 @@ def main() -> None:
             cluster.stop_nodes(*cluster.publishers)
             cluster.start_nodes(*cluster.publishers, binary=paths[0])
             for scenario in arguments.scenario:
-                seconds, latencies = workload.measure_latencies(workload.prepare_scenario(scenario, paths[-1]))
+                run_bulk_work, leader = workload.prepare_scenario(scenario, paths[-1]), cluster.wait_for_leader()
+                old_cpu_seconds, old_megabytes = read_leader_costs(cluster, leader)
+                seconds, latencies = workload.measure_latencies(run_bulk_work)
+                cpu_seconds, megabytes = read_leader_costs(cluster, leader)
                 p50, p99 = (latencies[int(len(latencies) * quantile)] for quantile in (0.5, 0.99))
-                print(f"{name} {scenario}: {seconds:.1f} s, {len(latencies)} edits, p50 {p50:.2f} s, p99 {p99:.2f} s")
-                sys.stdout.flush()
+                print(
+                    f"{name} {scenario}: {seconds:.1f} s, {len(latencies)} edits, p50 {p50:.2f} s, p99 {p99:.2f} s, "
+                    f"leader {cpu_seconds - old_cpu_seconds:.0f} CPU s, {megabytes - old_megabytes:.0f} MB changed",
+                    flush=True,
+                )
 
 
 if __name__ == "__main__":
