@@ -24,7 +24,7 @@ const RESERVE_STEP_BYTES: usize = 6 << 20;
 /// The same for a request that adds rows because it would otherwise widen rows of a fixed width.
 const MAX_FIXED_WIDTH_STEP_BYTES: usize = 32 << 20;
 /// Fewer keys or rows than twice this are read on the calling thread.
-const MIN_TASK_LENGTH: usize = 128;
+pub(crate) const MIN_TASK_LENGTH: usize = 128;
 
 /// Returns a stored row by index.
 pub type RowReader<'a> = dyn Fn(u32) -> anyhow::Result<Vec<u8>> + Sync + 'a;
@@ -255,10 +255,13 @@ impl<'a> Plan<'a> {
         let mut writes = self.list_moved_records(&directory)?;
         writes.extend(self.writes);
 
+        let locate_key = |(key, _): &(Vec<u8>, Write)| {
+            [old_directory, &directory].map(|directory| directory.locate_variable_time(key))
+        };
+        let row_indices: Vec<_> = writes.par_iter().with_min_len(MIN_TASK_LENGTH).map(locate_key).collect();
         let mut patches: BTreeMap<u32, RowPatch> = BTreeMap::new();
-        for (key, Write { is_stored, record }) in writes {
-            let [old_row_index, new_row_index] =
-                [old_directory, &directory].map(|directory| directory.locate_variable_time(&key));
+        for ((key, Write { is_stored, record }), [old_row_index, new_row_index]) in writes.into_iter().zip(row_indices)
+        {
             if is_stored && (record.is_none() || old_row_index != new_row_index) {
                 patches.entry(old_row_index).or_default().removed_keys.push(key);
             }

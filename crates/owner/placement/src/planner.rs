@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tpir_table::{Directory, MatrixId, MatrixManifest, MatrixTransition, StoredRecordRef, TableError, decode_row};
+use rayon::prelude::*;
+use tpir_table::{
+    Directory, MatrixId, MatrixManifest, MatrixTransition, RowChange, StoredRecordRef, TableError, decode_row,
+};
 
 use crate::layout::Layout;
-use crate::plan::{Plan, RowReader};
+use crate::plan::{MIN_TASK_LENGTH, Plan, RowReader};
 use crate::row::Item;
 
 const PLANNER_MISMATCH: TableError = TableError::MatrixMismatch("planner's state");
@@ -54,13 +57,15 @@ impl Planner {
         if transition.manifest == self.manifest {
             return Ok(());
         }
-        let (mut old_items, mut new_items) = (Vec::new(), Vec::new());
-        for row in &transition.rows {
+        let list_changed_items = |row: &RowChange| {
             let (old_records, new_records) = (decode_row(&row.old_row)?, decode_row(&row.new_row)?);
-            old_items.extend(self.subtract_records(&old_records, &new_records));
-            new_items.extend(self.subtract_records(&new_records, &old_records));
-        }
-        self.layout = self.build_next_layout(transition, old_items, new_items)?;
+            let old_items = Vec::from_iter(self.subtract_records(&old_records, &new_records));
+            Ok((old_items, Vec::from_iter(self.subtract_records(&new_records, &old_records))))
+        };
+        let rows = transition.rows.par_iter().with_min_len(MIN_TASK_LENGTH);
+        let (old_items, new_items): (Vec<_>, Vec<_>) =
+            rows.map(list_changed_items).collect::<Result<_, TableError>>()?;
+        self.layout = self.build_next_layout(transition, old_items.concat(), new_items.concat())?;
         self.manifest = transition.manifest.clone();
         self.directory = Arc::new(transition.metadata.directory.clone());
         Ok(())

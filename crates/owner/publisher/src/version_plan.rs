@@ -1,12 +1,11 @@
 //! Turning edits of logical records into the change of both matrices. Blocks.
 
 use std::cell::LazyCell;
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use anyhow::Result;
-use parking_lot::RwLock;
+use dashmap::DashMap;
 use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
 use tpir_search::{
@@ -92,15 +91,14 @@ pub enum PlanError {
 impl<'a> RowCache<'a> {
     pub fn new(view: &'a View) -> Self {
         let readers = PerMatrix::from_fn(|matrix| -> Box<RowReader> {
-            let rows = RwLock::new(HashMap::<u32, Vec<u8>>::new());
+            let (rows, miss_count) = (DashMap::<u32, Vec<u8>>::new(), AtomicUsize::new(0));
             let max_row_count = MAX_CACHED_BYTES / view.get_manifest().matrices[matrix].geometry.row_bytes();
             Box::new(move |row_index| {
-                if let Some(row) = rows.read().get(&row_index) {
+                if let Some(row) = rows.get(&row_index) {
                     return Ok(row.clone());
                 }
                 let row = view.read_row(matrix, row_index)?;
-                let mut rows = rows.write();
-                if rows.len() < max_row_count {
+                if miss_count.fetch_add(1, Ordering::Relaxed) < max_row_count {
                     rows.insert(row_index, row.clone());
                 }
                 Ok(row)

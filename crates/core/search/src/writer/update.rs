@@ -42,9 +42,9 @@ pub struct IndexEdit {
 /// A removal has the key of its record.
 #[derive(Clone, PartialEq)]
 pub(super) enum ListChange {
-    Remove(Box<[u8]>),
+    Remove(Arc<[u8]>),
     /// Removes the record's posting only if its text caused it.
-    RemoveTextPosting(Box<[u8]>),
+    RemoveTextPosting(Arc<[u8]>),
     Insert(OwnedPosting),
 }
 
@@ -148,7 +148,8 @@ fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListC
     let [old_postings, new_postings] = [change.old_record, change.new_record].map(list_postings);
     let removed = old_postings.iter().filter(|posting| !new_postings.contains(posting));
     let inserted = new_postings.iter().filter(|posting| !old_postings.contains(posting)).cloned();
-    let removals = removed.map(|(key, posting)| (key.clone(), ListChange::Remove(posting.entry.key.clone())));
+    let record_key = Arc::<[u8]>::from(change.old_record.map_or(&[][..], |record| &record.key));
+    let removals = removed.map(|(key, _)| (key.clone(), ListChange::Remove(record_key.clone())));
     removals.chain(inserted.map(|(key, posting)| (key, ListChange::Insert(posting)))).collect()
 }
 
@@ -164,7 +165,7 @@ fn update_page(
     let mut entries: HashMap<Box<[u8]>, _> = entries.map(|entry| (entry.key.clone(), Arc::new(entry))).collect();
     for change in changes {
         match change {
-            ListChange::Remove(key) => entries.remove(&key),
+            ListChange::Remove(key) => entries.remove(&*key),
             ListChange::RemoveTextPosting(_) => None,
             ListChange::Insert(posting) => entries.insert(posting.entry.key.clone(), posting.entry),
         };
