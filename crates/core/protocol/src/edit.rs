@@ -139,9 +139,10 @@ pub fn compute_min_deferred_title_count(record_count: u64) -> u64 {
 /// Returns the number of added and removed titles at which an import or a revert ends a request. Every node applies a
 /// request in one step, for which single edits wait. In a table of under 100,000 records, the rewritten bytes grow with the
 /// table's size but only with the fourth root of this number, since most titles share lists. Smaller requests there would
-/// multiply an import's work (journal/edits-during-imports.md).
+/// multiply an import's work. The upper limit bounds the number of rewritten lists, on which the planning time depends
+/// (journal/edits-during-imports.md).
 pub fn compute_part_title_change_count(record_count: u64) -> usize {
-    (400.0 * (100_000.0 / record_count.max(1) as f64).max(1.0).powi(4)) as usize
+    (400.0 * (100_000.0 / record_count.max(1) as f64).powi(4)).clamp(400.0, 4000.0) as usize
 }
 
 impl Operation {

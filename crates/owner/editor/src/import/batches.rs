@@ -99,9 +99,10 @@ mod tests {
             (1_000_000, false, 0, 400),
             (1_000_000, false, 2, 200),
             (100_000, false, 2, 200),
-            (50_000, false, 2, 3200),
-            // The limit on the content ends these requests.
-            (25_000, false, 2, 4195),
+            (62_500, false, 2, 1311),
+            (50_000, false, 2, 2000),
+            (25_000, false, 2, 2000),
+            // The limit on the content ends this request.
             (25_000, false, 0, 1049),
         ] {
             for edit in &mut edits {
