@@ -11,8 +11,9 @@ const FRAME_HEADER: [u8; 6] = [0x28, 0xB5, 0x2F, 0xFD, 0x00, 0x58];
 const WINDOW_LOG: u32 = 21;
 /// journal/compression.md has the ratio and the speed of each level.
 pub(crate) const LEVEL: i32 = 15;
-/// Without a dictionary, [`LEVEL`] takes seven times as long on a record and gains 1%.
-const MODERATE_LEVEL: i32 = 6;
+/// Without a dictionary, [`LEVEL`] takes seven times as long on a record and gains 1%. On a list of the search index,
+/// it gains 2% with one.
+pub(crate) const MODERATE_LEVEL: i32 = 6;
 /// Gains 4% over [`LEVEL`] on a search vocabulary.
 const MAXIMUM_LEVEL: i32 = 19;
 

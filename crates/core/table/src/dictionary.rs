@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zstd_safe::{CDict, DDict};
 
-use crate::compression::{Effort, LEVEL, compress, decompress};
+use crate::compression::{Effort, LEVEL, MODERATE_LEVEL, compress, decompress};
 use crate::{Blob, MAX_VALUE_BYTES, Record, StoredRecord, StoredRecordRef, TableError};
 
 pub const MAX_DICTIONARY_BYTES: usize = 64 << 10;
@@ -30,6 +30,7 @@ pub struct Dictionary(Arc<Inner>);
 struct Inner {
     blob: Blob,
     encoder: OnceLock<Option<CDict<'static>>>,
+    moderate_encoder: OnceLock<Option<CDict<'static>>>,
     decoder: OnceLock<Option<DDict<'static>>>,
 }
 
@@ -79,15 +80,14 @@ impl Dictionary {
 
     /// Compresses `record` if that shrinks it, at a few megabytes a second.
     pub fn encode_record(&self, record: &Record) -> Result<StoredRecord, TableError> {
-        record.validate(MAX_VALUE_BYTES)?;
         let encoder = self.load(&self.0.encoder, |content| CDict::try_create(content, LEVEL))?;
-        let mut stored = StoredRecord::from_uncompressed(record);
-        let effort = if encoder.is_some() { Effort::Full } else { Effort::Moderate };
-        if let Some(blocks) = compress(&stored.payload, encoder, effort) {
-            stored.saved_bytes = (stored.payload.len() - blocks.len()) as u32;
-            stored.payload = blocks;
-        }
-        Ok(stored)
+        compress_record(record, encoder, if encoder.is_some() { Effort::Full } else { Effort::Moderate })
+    }
+
+    /// Like [`Self::encode_record`], but several times as fast with a dictionary, and a few percent larger.
+    pub fn encode_record_quickly(&self, record: &Record) -> Result<StoredRecord, TableError> {
+        let encoder = self.load(&self.0.moderate_encoder, |content| CDict::try_create(content, MODERATE_LEVEL))?;
+        compress_record(record, encoder, Effort::Moderate)
     }
 
     /// Allocates only the record's stated length, which is bounded, and accepts no other length.
@@ -120,6 +120,16 @@ impl Dictionary {
         let read_content = || self.0.blob.unpack().ok().filter(|content| content.len() <= MAX_DICTIONARY_BYTES);
         cell.get_or_init(|| create(&read_content()?)).as_ref().map(Some).ok_or(TableError::MalformedBlob)
     }
+}
+
+fn compress_record(record: &Record, encoder: Option<&CDict>, effort: Effort) -> Result<StoredRecord, TableError> {
+    record.validate(MAX_VALUE_BYTES)?;
+    let mut stored = StoredRecord::from_uncompressed(record);
+    if let Some(blocks) = compress(&stored.payload, encoder, effort) {
+        stored.saved_bytes = (stored.payload.len() - blocks.len()) as u32;
+        stored.payload = blocks;
+    }
+    Ok(stored)
 }
 
 impl From<Blob> for Dictionary {

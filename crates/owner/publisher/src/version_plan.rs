@@ -314,7 +314,8 @@ impl<'a> VersionPlan<'a> {
         let dictionary = &self.view.get_metadata().index.dictionary;
         let compress_list = |list: &Record| {
             self.compressed_list_count.fetch_add(1, Ordering::Relaxed);
-            dictionary.encode_record(list)
+            // One edit rewrites many lists. The next relayout compresses them fully.
+            dictionary.encode_record_quickly(list)
         };
         let encode_edit = |IndexEdit { key, value }| match (value, &cache) {
             (Some(value), Some(cache)) => {

@@ -41,6 +41,20 @@ fn a_trained_dictionary_shrinks_text_and_is_needed_to_decode_it() {
 }
 
 #[test]
+fn quick_encoding_uses_the_dictionary_and_needs_no_other_decoder() {
+    let records = generate_text_records(2000);
+    let dictionary = Dictionary::train(&records);
+    let (mut quick_bytes, mut plain_bytes) = (0, 0);
+    for record in &records {
+        plain_bytes += Dictionary::default().encode_record(record).unwrap().encoded_bytes();
+        let stored = dictionary.encode_record_quickly(record).unwrap();
+        assert_eq!(dictionary.decode_record(stored.to_ref()).as_ref(), Ok(record));
+        quick_bytes += stored.encoded_bytes();
+    }
+    assert!(2 * quick_bytes < plain_bytes, "{quick_bytes} bytes with the dictionary, {plain_bytes} without");
+}
+
+#[test]
 fn random_values_and_tiny_tables_get_no_dictionary_and_never_grow() {
     let records = Vec::from_iter((0..2000).map(|index| synthetic::generate_record(index, 500)));
     for samples in [&records[..], &generate_text_records(20), &[]] {
