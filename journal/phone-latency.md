@@ -207,7 +207,7 @@ The round delay is 25 ms instead of 50 if the workload takes under 3.1 ms, which
 
 ### What the missed targets would need
 
-- **A day later.** The keys arrive after four round trips, at about 700 ms. Five masks then upload for 450 ms, and the row follows 305 ms later. That is 1,455 ms without any computation or
+- **A day later.** The keys arrive after four round trips, at about 700 ms. Five masks then upload for 450 ms, and the row follows 305 ms later. That is 1,455 ms without the page's computation or
   deadline. Only a page that is used from the cache, and that gets the view together with the keys, can meet 1.5 s.
 - **A search.** The two uploads and a round trip take 610 ms, and the two deadlines 200 ms with a round delay of 50 ms. With 25 ms, the sum leaves 40 ms for everything else.
 - **A tap on the fast link.** A copy of the emulator in which the relay does not restart slow start gave 246 ms against 295, and 594 ms against 663 on the slow link, in five visits each.
