@@ -23,6 +23,8 @@ Level 15 takes 5% off every scan compared with level 9, for 23 core-minutes at p
 time for another 0.5%. Decoding runs at 330 to 560 MB/s at every level. Training takes 2 s on 16 MB of samples, and
 the dictionary is a 26 KB download.
 
+The lists of the search index that an edit rewrites use level 6 (`edits-during-imports.md`).
+
 Level 15 spends as long on incompressible bytes as on text without a dictionary (about 30 MB/s), so such a record is
 first tried at level 1.
 

@@ -133,6 +133,75 @@ Two profiled runs beside a fault schedule on the same cores had 6.1 and 19.9 s. 
 
 Zstandard has about half of the bulk threads' time and a quarter of the rest of the leader's, so level 9 alone would not reach 1 s here.
 
+## The stages of a large version
+
+On 16 idle vCPUs, the parallel rows had brought the p99 to 1.06, 1.12 and 0.99 s. Temporary timestamps in a release build gave the stages below, in
+milliseconds, for a typical bulk version. The nodes' application of it and the single edit's own version take about 0.45 s more.
+
+| Stage of the sequencer | Before | Sharded caches, parallel loops | Also 2,000 titles a part |
+|---|---|---|---|
+| Group the changes by list | 25 | 22 | 14 |
+| Read each list and look up its result | 85 | 46 | 40 |
+| Look up its compressed form | 45 | 12 | 10 |
+| Place the lists | 75 | 65 | 52 |
+| Build the row patches | 35 | 20 | 18 |
+| Apply and hash the rows | 57 | 60 | 54 |
+| Check the planners | 60 | 27 | 23 |
+| Replicate and store | 170 | 170 | 150 |
+
+I first blamed lists that single edits had changed during the trial, but the lookups took as long after a repeated trial of 0.27 s. Sixteen threads
+were competing for one lock in each cache, which `dashmap` now shards. The planner's comparison of rows and the location of written keys became parallel.
+
+Time follows the number of lists and not the bytes: the last part, of 400 titles, changed 16 MB instead of 22, but took 0.24 s instead of 0.57. The
+fourth-power rule bounds only bytes, so a part now has at most 4,000 title changes.
+
+The first two benchmarks alternated release builds, and each run had a new cluster. The last two hosts had no GFNI; I did not record the first's.
+Under 0.2% of the CPU time was stolen.
+
+| Build | p99, s | Import, s | Leader, CPU s |
+|---|---|---|---|
+| Before | 1.61, 1.05, 1.01 | 10.0, 7.5, 6.9 | 62, 53, 49 |
+| Sharded caches and parallel loops (`a772435a`) | 1.01, 0.93, 0.97 | 7.2, 6.3, 6.6 | 52, 47, 50 |
+| Also the smaller parts (`5616b248`) | 0.86, 0.79, 0.81 | 8.9, 8.8, 7.8 | 67, 67, 58 |
+| Second benchmark: the same | 1.57, 0.84, 0.81 | 11.4, 8.9, 8.6 | 75, 68, 65 |
+| Also lists at level 6 (`77b2237f`) | 0.84, 1.06, 0.79 | 6.3, 7.7, 6.1 | 34, 42, 34 |
+| Third benchmark: the same alone | 1.45, 0.91, 0.83, 0.77, 0.83, 0.92 | 6.1 to 8.2 | 34 to 39 |
+
+The three runs above 1.4 s were each the first on a new machine, which suggests memory that had never been touched, although an earlier first run had 1.06 s. I did not test that, so K68 stays open.
+Level 6 raises the p50 from 0.09 to about 0.16 s, presumably because bulk versions fill more of a shorter import.
+
+## A release of values
+
+A release of 400,000 of 2M titled records had rewritten 9.4 GB when it was stopped after ten minutes (K121). I suspected needless rewrites. By reading, a
+posting that stays is not written, nor is a list that stays. Changing 40,000 of 200,000 x 4 KB values on a busy host gave:
+
+| Records | Changed rows for each value | Leader's CPU time for each value |
+|---|---|---|
+| Without titles | 11.6 KB | 1.5 ms |
+| With titles | 24.7 KB | 7.4 ms |
+
+A new text removes up to 12 postings and adds 12, and a value or list of another size moves its row's neighbours. The pacer needs five minutes for such a release.
+The leader is slower still, because a request's trial and its version run in turn. In a profile of a smaller import, Zstandard's compressor had over 40% of the
+leader's samples. On 3,090 rewritten lists of 6.5 MB, with the index's dictionary:
+
+| Level | 3 | **6** | 9 | 12 | 15 |
+|---|---|---|---|---|---|
+| Size, relative to level 15 | 1.091 | 1.023 | 1.020 | 1.004 | 1 |
+| CPU seconds | 0.03 | 0.17 | 0.25 | 0.67 | 1.11 |
+
+I had assumed the 5 to 9% that records lose at such levels. Edits now compress lists at level 6, and a relayout restores level 15. The price is 2.3% of each rewritten
+list, in rows that every search scans; I did not measure searches. On 16 idle vCPUs:
+
+| Import | Build | Duration, s | Leader, CPU s | Changed rows, MB |
+|---|---|---|---|---|
+| 6,000 of 200,000 values | Before | 8.8, 8.1, 8.0 | 40, 39, 38 | 163 to 166 |
+| | Sharded caches and parallel loops | 7.7, 7.6, 7.5 | 38, 35, 33 | 156 to 167 |
+| 20,000 of 100,000 values | The same | 35.8, 34.0, 32.5 | 167, 167, 160 | 634 to 639 |
+| | Also level 6 | 27.7, 26.5, 26.4 | 104, 100, 100 | 617 to 629 |
+
+The pacer alone would take 19 s for the last row. The full size was not run again. Two options were not built. Starting the next trial during the commit would approach the
+pacer's rate, but in a small table the sequencer would recompute most lists. Leaving text postings to a relayout would halve the bytes, but a later deletion must still find the old ones.
+
 ## Counts of a retried revert
 
 A slow revert of 2,400 records reported "1198 reverted, 1202 already as before". A page's parts shared one timeout of 20 s. The
@@ -142,10 +211,10 @@ has restored since. It is a header because a publisher of 0.3.1 rejects an unkno
 
 ## Left as it is
 
-The target is missed for one large request, and by the last measurement on idle cores for imports of titles at 50,000
+The target is missed for one large request, and in some runs for imports of titles at 50,000
 records. What remains is the second plan and the application of one version by every node, both in proportion to its
-bytes. The second plan could reuse the trial's rows, and a lower compression level for rewritten lists would shorten
-trials. A relayout's switch still pauses edits while it applies its tail. A restore uses the import's parts, and was not
+bytes. The second plan could reuse the trial's rows.
+A relayout's switch still pauses edits while it applies its tail. A restore uses the import's parts, and was not
 measured.
 
 ## Rules and constants of release 0.4.0
