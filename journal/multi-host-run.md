@@ -185,3 +185,27 @@ these, for the reasons above. The hosts are those of the first run's last rows: 
 
 **The rules.** The control runs first. If it misses 250 ms again, the failures whose rows had one build are not repeated. The penalties are compared in three alternated pairs at
 12,000 lookups a second, and stay only if they lower p99 or the refusals in at least two pairs without raising the other. The figures include every generator.
+
+### Results
+
+The hosts were Zen 4 again, and the run took about 490 core-hours. The control had a p99 of 1,350 ms, so only the rows below were repeated. No answer was wrong. `docs/performance.md` has the figures.
+
+**The generators were changed once.** With 35, those that lost 1.3 to 2 of their 4 vCPUs saturated, with a p50 of up to 1,350 ms against 175 at the others. Two ran out of file descriptors at 15,000 a second, in a run of 25 s with
+p50 395 and p99 3,250 ms. After the first pair of `operator-balance.md`, the eight that had lost most CPU time were replaced by 19 new ones. None failed afterwards. No server was replaced.
+
+| Row | First run | This run | Why they differ |
+|---|---|---|---|
+| Ten minutes at 15,000 | 14,080 answered a second; p50 240 ms; 1,166 refused; 640 timed out | 14,775; 330 ms; 145,033; 2 | Three generators had failed in the first, which relieved the servers |
+| Two operators pause | 0 refused | 2,616 | One of the five others had a host that lost 3.8 vCPUs. We infer that the retries' backlog outlasted the relays' grace period of 1 s, since all 36 shed |
+| Two lie in 1%; a relay dies | p99 395; 550 ms | 1,000; 700 | The seconds before these events already had 460 to 850 |
+| A scan server starts | 877 refused; ready in 3 to 32 s | 0; 2 to 15 s | The threshold for a surge was raised in between |
+| Every relay dies | 0 refused | 21,154, and 93 timed out | Not examined. Latency rose for 7 s before the first refusals, so the queue was outside the scan servers' control, as in K24 |
+
+In the first run, four operators had a scan variant during the rows of paused operators, rare liars and dead relays. Its better figures for those are therefore withdrawn.
+
+**Refusals follow the stolen time, and not the run's age.** Half-minutes in which a scan host lost 0.45 to 0.7 vCPUs on average had 26 to 1,177 refusals. Those with 0.75 to 0.85 had 54 to 5,296, and those with 0.95 to 1.1 had 34,000 to 45,000.
+
+**Growth found a slow import.** 200,000 new titled records are a tenth of the table, so they were indexed in place. After 560 s, 3 of 20 sampled keys were present, and 2.9 GB of rows had been rewritten. Without lookups, the leader made 0.45 versions a second on 6.6
+busy vCPUs. Creating the whole table had taken 274 s on that host.
+
+**A mistake.** The first attempt at the long run had its start 30 s ahead, and the command reached the hosts just too late. Nobody checked, and they idled for eleven minutes, which was 100 core-hours.

@@ -2,7 +2,7 @@
 
 One run of ten minutes at commit d0c05dfe: new browsers, 2M x 4 KB of text, stalls and edits. Each operator had three Zen 4 hosts of 8 vCPUs with `avx512-gfni`, and there
 were 36 relays and 35 generators of 4 vCPUs. 15,000 lookups a second were offered until three generators ran out of file descriptors, and the relays answered 14,080 on average.
-`multi-host-run.md` has the other runs. `phone-latency.md` has the same table for a phone.
+Its scan servers had an older build than its relays, and its generators read 20,000 keys. `multi-host-run.md` has the other runs, including a later one of a single build. `phone-latency.md` has the same table for a phone.
 
 | | Limit | Typical | Around p90 | Slowest 1% |
 |---|--:|--:|--:|--:|
