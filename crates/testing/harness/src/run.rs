@@ -105,9 +105,7 @@ pub async fn run_schedule(
     result.search_count = search_count;
     result.errors.extend(describe_failures("searches had wrong hits", searches.errors.iter()));
     result.query_counts = cluster.client_routes.get_query_counts();
-    if let count @ 1.. = result.query_counts.repeated {
-        result.errors.push(format!("{count} shares were repeated"));
-    }
+    result.errors.extend(cluster.client_routes.describe_repeated_shares());
     result.errors.extend(cluster.client_routes.sealed_log.lock().describe_violations());
     if relay_count > 0 && result.query_counts.opened == 0 {
         result.errors.push("no sealed query was sent and opened".into());

@@ -113,6 +113,10 @@ impl ClientRoutes {
         self.share_log.lock().count_queries()
     }
 
+    pub fn describe_repeated_shares(&self) -> Option<String> {
+        self.share_log.lock().describe_repeated_shares()
+    }
+
     /// Returns the queries sent so far, by [`OperatorId::index`].
     pub fn get_operator_query_counts(&self) -> [u64; OPERATOR_COUNT] {
         self.query_counts.each_ref().map(|count| count.load(Ordering::Relaxed))
@@ -183,7 +187,7 @@ impl Transport for RoutedTransport {
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         if path == QUERY_PATH {
             let request = decode(&body).expect("the client sends well-formed queries");
-            self.routes.share_log.lock().record_query(operator, &request);
+            self.routes.share_log.lock().record_query(operator, endpoint, &request);
             self.routes.query_counts[operator.index()].fetch_add(1, Ordering::Relaxed);
         }
         let sent_at = Instant::now();

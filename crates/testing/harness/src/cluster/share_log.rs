@@ -5,6 +5,9 @@ use std::collections::HashMap;
 use tpir_pir::OperatorId;
 use tpir_protocol::lookup::{QueryKind, QueryRequest};
 
+use crate::evaluation::describe_failures;
+
+/// Each further resend needs an endpoint that has not received the mask.
 const MAX_RESEND_COUNT: u64 = 2;
 
 /// The counts do not depend on the order of the requests, since concurrent tasks log them.
@@ -12,6 +15,8 @@ const MAX_RESEND_COUNT: u64 = 2;
 pub struct ShareLog {
     /// By the result of [`compute_fingerprint`].
     shares: HashMap<u64, SentShare>,
+    /// The endpoints of the direct requests.
+    endpoints: Vec<String>,
     counts: QueryCounts,
 }
 
@@ -29,17 +34,25 @@ pub struct QueryCounts {
 }
 
 /// The requests with one fingerprint.
+#[derive(Debug)]
 struct SentShare {
     /// Covers the operator, the version, the matrix and the whole share of the first request logged.
     request_hash: blake3::Hash,
     has_different_requests: bool,
+    /// Has a bit for each index in [`ShareLog::endpoints`] that received the share.
+    endpoint_bits: u64,
     counts: QueryCounts,
 }
 
 impl ShareLog {
-    pub fn record_query(&mut self, operator: OperatorId, request: &QueryRequest) {
+    pub fn record_query(&mut self, operator: OperatorId, endpoint: &str, request: &QueryRequest) {
         self.counts.count_request(request.kind);
-        self.record_share(operator, request);
+        let index = self.endpoints.iter().position(|known| known == endpoint).unwrap_or_else(|| {
+            self.endpoints.push(endpoint.into());
+            self.endpoints.len() - 1
+        });
+        // Endpoints that share a bit only make the check stricter.
+        self.record_share(operator, request).endpoint_bits |= 1 << (index % u64::BITS as usize);
     }
 
     pub fn record_sealed_query(&mut self) {
@@ -51,29 +64,41 @@ impl ShareLog {
         self.record_share(operator, request);
     }
 
-    fn record_share(&mut self, operator: OperatorId, request: &QueryRequest) {
+    fn record_share(&mut self, operator: OperatorId, request: &QueryRequest) -> &mut SentShare {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&[operator.get(), request.matrix as u8]).update(&request.manifest_hash).update(request.share);
         let request_hash = hasher.finalize();
         let share = self.shares.entry(compute_fingerprint(request.share)).or_insert(SentShare {
             request_hash,
             has_different_requests: false,
+            endpoint_bits: 0,
             counts: QueryCounts::default(),
         });
         share.has_different_requests |= share.request_hash != request_hash;
         share.counts.count_request(request.kind);
+        share
     }
 
     /// Call it after the clients have stopped: a resend whose original is not logged counts as repeated.
     pub fn count_queries(&self) -> QueryCounts {
-        let is_permitted = |share: &&SentShare| {
-            let QueryCounts { quorum, resent, full, .. } = share.counts;
-            !share.has_different_requests && matches!((quorum, resent, full), (1, 0..=MAX_RESEND_COUNT, 0) | (0, 0, 1))
-        };
-        QueryCounts {
-            repeated: self.shares.values().filter(|share| !is_permitted(share)).count() as u64,
-            ..self.counts
-        }
+        QueryCounts { repeated: self.iterate_repeated_shares().count() as u64, ..self.counts }
+    }
+
+    pub fn describe_repeated_shares(&self) -> Option<String> {
+        describe_failures("shares were repeated", self.iterate_repeated_shares())
+    }
+
+    fn iterate_repeated_shares(&self) -> impl Iterator<Item = &SentShare> {
+        self.shares.values().filter(|share| !share.is_permitted())
+    }
+}
+
+impl SentShare {
+    fn is_permitted(&self) -> bool {
+        let QueryCounts { quorum, resent, full, .. } = self.counts;
+        let max_resend_count = MAX_RESEND_COUNT + u64::from(self.endpoint_bits.count_ones().saturating_sub(1));
+        let is_one_mask = (quorum, full) == (1, 0) && resent <= max_resend_count;
+        !self.has_different_requests && (is_one_mask || (quorum, resent, full) == (0, 0, 1))
     }
 }
 
@@ -121,14 +146,30 @@ mod tests {
 
     /// Each request is an operator, a kind, a version and the planes of the share.
     fn count_repeats(requests: &[(u8, QueryKind, u8, [u64; 3])]) -> u64 {
+        count_repeats_at_endpoints(requests, "a")
+    }
+
+    /// Each character of `endpoints` names the endpoint of one request, in a cycle.
+    fn count_repeats_at_endpoints(requests: &[(u8, QueryKind, u8, [u64; 3])], endpoints: &str) -> u64 {
         let mut log = ShareLog::default();
-        for &(operator, kind, version, planes) in requests {
+        for (&(operator, kind, version, planes), endpoint) in requests.iter().zip(endpoints.chars().cycle()) {
             let (planes, manifest_hash, matrix) = (planes.map(u64::to_le_bytes), [version; 32], MatrixId::Records);
             let share = planes.as_flattened();
             let request = QueryRequest { priority: 0, version: version.into(), manifest_hash, matrix, kind, share };
-            log.record_query(OperatorId::new(operator).unwrap(), &request);
+            log.record_query(OperatorId::new(operator).unwrap(), &endpoint.to_string(), &request);
         }
         log.count_queries().repeated
+    }
+
+    #[test]
+    fn each_further_resend_needs_another_endpoint_of_the_same_operator() {
+        let (first, resend) = ((1, FIRST, 1, [1, 2, 4]), (1, RESEND, 1, [1, 2, 4]));
+        assert_eq!(count_repeats_at_endpoints(&[first, resend, resend, resend], "aaab"), 0);
+        assert_eq!(count_repeats_at_endpoints(&[first, resend, resend, resend, resend], "aaabb"), 1);
+        assert_eq!(count_repeats_at_endpoints(&[first, resend, resend, resend, resend], "aaabc"), 0);
+        for second in [first, (2, RESEND, 1, [1, 2, 4]), (1, RESEND, 2, [1, 2, 4]), (1, RESEND, 1, [4, 5, 2])] {
+            assert_eq!(count_repeats_at_endpoints(&[first, second], "ab"), 1, "{second:?}");
+        }
     }
 
     #[test]
