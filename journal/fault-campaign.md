@@ -406,3 +406,66 @@ readers in browsers, and the runbook's procedures.
 
 A failed schedule keeps its directory, where `events.log` interleaves the faults with every node's log. Each schedule
 needs up to eight cores; on a smaller host, lower `--jobs` or `--rate`.
+
+## Release 0.4.0
+
+The schedules ran once each with the campaign's settings: release builds, 1,200 lookups a second, and eight cores each of a virtual AMD EPYC host with 32.
+Compilers and other tests saturated the other cores, so these eight were not idle in the hypervisor's view. A schedule took 73 to 131 s.
+[docs/testing.md](../docs/testing.md#results) has the totals.
+
+### Failures at 7faba1b9
+
+| Seed and path | Failure | Generator late by | Stolen | Diagnosis |
+|---|---|---|---|---|
+| 2, direct | 2,919 refusals, 7,355 answers over 5 s | 2.7 s | 31% | It began 2 s after a forced recovery, in the second in which stolen time rose on the host's other cores too |
+| 7, direct | 1,406 slow answers | 2.8 s | 28% | The generator was 0.4 s late before the first fault |
+| 9, direct | One `decoding_timed_out` of the restarting reader, which has no allowance | 0.8 s | 25% | The median rose from 29 ms to 1.9 s with the stolen time |
+| 144, relayed | 2,219 refusals | 3.6 s | 34% | It began with the stolen time, 18 s after the latest fault had begun |
+| 151, relayed | 2 refusals, 760 slow answers | 2.2 s | 29% | It began and ended with the stolen time |
+| 153, relayed | 426 refusals, 15,802 slow answers | 4.4 s | 33% | It began with the stolen time, and lagging operators prolonged it |
+| 140, relayed | 1,802 refusals, 9,128 slow answers | 2.9 s | Not recorded | It began 2.5 s after two operators had started to lie. The load average was 194, and the curve is that of seed 144 |
+| 142, relayed | 97 slow answers | 0.7 s | Not recorded | A relay lied while the backlog from a restart of every node was draining |
+| 141, relayed | 6 slow answers | 0.4 s | Not recorded | Both relays paused; see below |
+| 150, relayed | 38 refusals, 542 slow answers | 0.8 s | 16% | Both relays paused; see below |
+
+*Stolen* is the highest share of the eight cores that the hypervisor withheld over three seconds. It is the likely cause of the first seven failures,
+but no run on an idle host has confirmed that. Relayed lookups take 55 to 70% of the eight cores without any fault, so a backlog drains slowly.
+
+**Both relays paused** has a cause in the client. While the cores are 55 to 77% idle, a reader waits up to 2.5 s for its relay and a second for the other one. About 3,000 lookups then go direct
+together, and the oldest have half of the limit of 5 s left. The generator needed more than that. [relay-faults.md](relay-faults.md) has the earlier work on these two seeds.
+
+A wrong guess: seed 140's relays logged `UnknownIssuer` for six addresses, which suggested that the harness's liars could not serve a relay's link. They were the other
+operators' addresses, which `false-ranges` advertises as its own, and which a relay must reject.
+
+### Other checks
+
+| Check | Commit | Result |
+|---|---|---|
+| The planted bug `accept-old-announcement`, with a debug build on one core | fea6835b | Caught: 5,469 queries were sealed to an old key. Seeds 138 and 147 run that scenario without the bug, and passed |
+| `scripts/check-upgrade` from 2dfb180, on one busy core | 7faba1b9 | **Failed**: 18,202 of 24,536 lookups timed out, and the generators were 2.9 s late. No answer was wrong, and no edit lost |
+| The same with `RATE=10`, to test whether CPU time was the cause | 7faba1b9 | Passed in both orders, with 2,983 answers and no refusal |
+| The archive, the npm package, the wheel and `cargo install --git`, outside the checkout | 274af73b | Each searched and fetched a record |
+
+Earlier releases caught the other 20 planted bugs: 15 at 2323dd9, three at 5dbcd0f, and two when the relayed path was added.
+`tpir-harness overload --record-count 400000` last ran at dba513b, on eight cores. Seven operators kept 93% of a peak of 1,006/s, refused within 202 ms at p99, and used 20 MiB more
+memory. For five, the figures were 82% of 727/s, 23 ms and 10 MiB. Both recovered within 1 s.
+
+### The release candidate
+
+At 82af7615, three schedules ran side by side, and the host was less busy. The ten seeds above ran first, and each passed. That supports the diagnosis, but both runs count.
+Seeds 141 and 150 passed with at most 4% stolen. The pause of both relays thus leaves little margin, and it is listed as K150.
+
+`scripts/check-upgrade` from 2dfb180 passed in both orders at its default rate, on eight shared cores: 28,178 answers, no refusal, and a p99 of at most 83 ms.
+`scripts/demo` built, fetched its record and served the page from a new clone of 5d42d08f, which reused compiled dependencies.
+
+**Seed 131, relayed,** had 337 refusals and 284 slow answers in the backlog after a power loss of the whole cluster, with up to 19% stolen. It resembles
+[F812](bugs/F812-slow-answers-after-an-outage.md), and is not fixed.
+
+### Repeated shares that were resends
+
+Direct seed 18 counted 8 repeated shares at 7faba1b9, and relayed seed 82 counted 6 at 82af7615. Both have four scan servers for each operator, and restart all of them.
+The log permitted two resends of a mask. Since c3dc5b7b, the client [resends further](retry.md#retries), to endpoints that the round has not asked.
+
+A harness that printed every share beyond the old limit ran these two seeds six times, and saw 235. Each was one mask and three identical resends to one operator, at two to four of its
+endpoints. Those reveal nothing, so the check was wrong. It now permits one more resend for each further endpoint, and still fails any other repetition. A model that had not written
+the change checked it against the client's rules. Three of those six runs shared their cores with other work and missed the time limits; the other three passed.
