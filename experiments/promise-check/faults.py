@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from fixture.cluster import OPERATOR_IDS, Cluster, get_operator_id
 from fixture.network_faults import replace_rules
@@ -203,6 +204,9 @@ def list_scenarios(injector: FaultInjector, generator: random.Random) -> list[Sc
         stale_nodes = [*list_scan_servers(replica_index=0), relays[0]]
         injector.pause_nodes(stale_nodes)
         time.sleep(STALE_SECONDS)
+        # The kernel resumes a process group when the shell that started it exits.
+        statuses = (Path(f"/proc/{cluster.processes[name].pid}/status").read_text() for name in stale_nodes)
+        require_condition(all("T (stopped)" in status for status in statuses), "a paused node was resumed early")
         injector.recorder.write_event("outage", started_at=time.monotonic())
         injector.kill_nodes([*mirrors, *list_scan_servers(replica_index=1), *relays[1:]])
         injector.resume_nodes(stale_nodes)
