@@ -131,9 +131,9 @@ pub enum Precondition {
 }
 
 /// Returns the number of new titles from which a relayout indexes them sooner than their requests would. Indexing a title
-/// in place takes about as long as the relayout of five records (journal/import-speed.md).
+/// in place takes about as long as the relayout of twelve records (journal/import-speed.md).
 pub fn compute_min_deferred_title_count(record_count: u64) -> u64 {
-    (record_count / 5).max(2000)
+    (record_count / 12).max(2000)
 }
 
 /// Returns the number of added and removed titles at which an import or a revert ends a request. Every node applies a
