@@ -461,6 +461,17 @@ Seeds 141 and 150 passed with at most 4% stolen. The pause of both relays thus l
 **Seed 131, relayed,** had 337 refusals and 284 slow answers in the backlog after a power loss of the whole cluster, with up to 19% stolen. It resembles
 [F812](bugs/F812-slow-answers-after-an-outage.md), and is not fixed.
 
+Seven more relayed schedules **failed** on time, after other work had saturated the host again:
+
+| Seed | Failure | Stolen | Diagnosis |
+|---|---|---|---|
+| 8 and 96 | 810 and 2,137 refusals | 30%, 32% | They ran side by side under different faults, and both slowed down in the same second, with the stolen time |
+| 100 | 139 refusals, 7,373 slow answers | 32% | It began with the stolen time, while only publishers had faults |
+| 18 | 46 refusals, 2,604 slow answers | 24% | The backlog after many liars, as in F812. The cores were saturated before the stolen time rose |
+| 73 | 202 refusals, 2,492 slow answers | 32% | Probably the backlog after `stale-quorum`; not examined further |
+| 20 | 3 slow answers | 23% | The generator was 1.1 s late; not examined further |
+| 86 | One refusal, probably the `decoding_timed_out` in its history | 22% | The generator was 0.4 s late then |
+
 ### Repeated shares that were resends
 
 Direct seed 18 counted 8 repeated shares at 7faba1b9, and relayed seed 82 counted 6 at 82af7615. Both have four scan servers for each operator, and restart all of them.
