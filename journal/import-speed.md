@@ -59,7 +59,18 @@ leader starts the relayout. The price: new titles are not found for the length o
 fails or withholds readiness meanwhile prolongs that until it returns or the owner overrides. The command then exits with 3.
 
 The first threshold was one new title for 20 existing records. Measured, a title takes 0.9 ms in place and a relayout
-0.2 ms a record, so it is one for five.
+0.2 ms a record, so it became one for five.
+
+In release 0.4.0, adding a tenth to the production table in place was far from its end after nine minutes (`multi-host-run.md`), so the threshold was measured again.
+`experiments/deferred-index/measure.sh` added titled text of 4 KB to 400,000 records, with all nodes on 32 idle vCPUs without GFNI. The two builds alternated three times.
+
+| New records | In place, s | Deferred, s | The host's CPU time with its set-up, deferred over in place |
+|---|---|---|---|
+| 5.5% | 60, 60, 59 | 83, 84, 84 | 0.95 |
+| 10%, on another host | 115, 80, 115 | 121, 118, 66 | 0.71 |
+
+We guessed one for twenty, which the first row refuted. The durations are equal at about one for ten, and the CPU times at about one for twenty, so it is now **one for twelve.** The gain is for imports of 10% to 20%, and for
+leaders with few cores. That is an extrapolation: the production table's growth has not been repeated.
 
 ## Smaller changes, each by itself
 
