@@ -106,7 +106,7 @@ ranges of three medians. The old page had three visits with four browsers at onc
 
 Nothing on a tap's path has changed, so its difference is noise. The link's margin is 10 to 40 ms, or 2 to 8 KB of code.
 A later run of three visits, with the scan servers on a development build too and a renderer that had grown by 1 KB, took 2.53 s for a link and 0.67 s for a tap.
-Three runs of a release build of 90d172aa took 2,495, 2,478 and 2,475 ms for a link; `docs/performance.md` has their other figures.
+Three runs of a release build of 90d172aa took 2,495, 2,478 and 2,475 ms for a link, and 0.77 to 0.87 s on the fast one. `docs/performance.md` has the release's figures.
 
 ### Where the time goes
 

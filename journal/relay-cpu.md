@@ -45,15 +45,16 @@ does that work itself. It is the real client, so it shares no verified signature
 
 ## The result
 
-On an idle host the peak is 1.9 times that of 2dfb180 with GFNI, and 1.4 times without. [The performance page](../docs/performance.md#relays)
-has the runs. With all 32 vCPUs busy, a lookup took 5.3 ms, of which scan servers and relays took 2.47. On twelve of those vCPUs it had taken 3.0 to 4.2 ms,
+On an idle host the peak at 5eb69b30 was 1.9 times that of 2dfb180 with GFNI: 5,026 against 2,588 a second, with p99 of 160, 175 and 158 ms against 191, 190 and 183. Without GFNI it was 1.4 times.
+[The performance page](../docs/performance.md#relays) has the release's runs, with 1.6 times. Its search stopped at a rate that then held with a p99 under 151 ms, so that peak is probably too low.
+The servers' CPU time was 2.32 ms there. The rest of this section is about 5eb69b30. With all 32 vCPUs busy, a lookup took 5.3 ms, of which scan servers and relays took 2.47. On twelve of those vCPUs it had taken 3.0 to 4.2 ms,
 and the ratio had been about 2.5. We infer that two vCPUs share a core; the host does not say so. Even servers that cost nothing would leave the
 generator's 2.65 ms, and so at most 12,000 lookups a second.
 
 With 28 scan servers and `avx2`, 2,046 a second had a p99 of 145 ms and 2,162 was refused in part. By reading, the backlog then brings in a second
 replica, which on a shared host only takes cores from the first.
 
-K25 is not explained. At 7,000 warm direct lookups a second on twelve cores, neither the CPU time nor the p99 of each second rose over 60 s.
+K25 did not recur on the release (`bugs/K25-refusals-at-20000.md`). At 7,000 warm direct lookups a second on twelve cores, neither the CPU time nor the p99 of each second rose over 60 s.
 
 ## Wrong guesses
 
