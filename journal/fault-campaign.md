@@ -480,3 +480,14 @@ The log permitted two resends of a mask. Since c3dc5b7b, the client [resends fur
 A harness that printed every share beyond the old limit ran these two seeds six times, and saw 235. Each was one mask and three identical resends to one operator, at two to four of its
 endpoints. Those reveal nothing, so the check was wrong. It now permits one more resend for each further endpoint, and still fails any other repetition. A model that had not written
 the change checked it against the client's rules. Three of those six runs shared their cores with other work and missed the time limits; the other three passed.
+
+### Four schedules at once
+
+The candidate then ran for twelve minutes on all 32 vCPUs, with nothing else on the host. Thirteen schedules failed, all by refusals or answers over 5 s. Direct seed 29 also took 2.3 s to resume edits.
+
+| Seeds | Stolen | Generator late by | Diagnosis |
+|---|---|---|---|
+| Direct 29, 39, 61, 81, 94, 132; relayed 6, 27, 52, 60, 80, 94 | 24 to 41% | 1.0 to 6.6 s | Not examined one by one. No schedule that lost under 24% failed in this way, but two passed with 36% |
+| Relayed 101 | 9% | 0.25 s | 52 slow answers. This seed failed before too (K18) |
+
+These failures stand until a host with dedicated cores has run them. They do show that a client which is starved of CPU time lets lookups time out, instead of refusing the excess (K151).
