@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Validates and updates bugs.toml, and generates docs/known-issues.md from its entries that are not fixed."""
+"""Validates and updates bugs.toml, and generates the README's known issues and docs/known-issues.md from it."""
 
 import argparse
 import json
@@ -12,23 +12,33 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent
 TABLE_PATH = ROOT / "bugs.toml"
 KNOWN_ISSUES_PATH = ROOT.parent / "docs/known-issues.md"
+README_PATH = ROOT.parent / "README.md"
+README_SECTION_PATTERN = re.compile(r"^## Known issues\n.*?(?=^## )", re.MULTILINE | re.DOTALL)
 STATES = ("open", "unfixable", "fixed")
 # The values of `harm`, worst first, with their headings in the known issues.
 HARM_HEADINGS = {
     "leak": "Leaks",
     "loss": "Lost edits or history",
     "wrong-answer": "Wrong, stale or misleading answers",
+    "security": "Security holes",
     "outage": "Lookups or edits stop",
     "delay": "Delays and passing refusals",
     "inconvenience": "Inconveniences",
 }
 KNOWN_ISSUES_INTRODUCTION = """\
-# Known issues
+# Limits without a fix
 
-The most harmful kind comes first. "No fix" means that none exists within the other [promises](threat-model.md#promises).
-The [table of bugs](../reproductions/) has a test for each issue, or the reason why none exists.
+No fix exists for these within the other [promises](threat-model.md#promises). The most harmful kind comes first. The README
+lists the [open bugs](../README.md#known-issues), and the [table of bugs](../reproductions/) names the tests of both.
 
 <!-- reproductions/bug_table.py generates this page from reproductions/bugs.toml. -->
+"""
+README_INTRODUCTION = """\
+## Known issues
+
+The most harmful kind comes first. The [table of bugs](reproductions/) names the test that shows each one.
+
+<!-- reproductions/bug_table.py generates this section from reproductions/bugs.toml. -->
 """
 # These directories belong to no single bug.
 SHARED_DIRECTORIES = ("checkers", "fixture")
@@ -116,24 +126,31 @@ def list_unlisted_scripts(bugs: list[Bug]) -> list[str]:
     return [path for path in relative_paths if path not in listed_paths]
 
 
-def render_known_issues(bugs: list[Bug]) -> str:
-    """Each bug with a `harm` keeps a comment line once it is fixed, so that Git merges the fixes of adjacent bugs."""
-    lines = [KNOWN_ISSUES_INTRODUCTION]
+def render_bug_list(bugs: list[Bug], state: str, heading_marker: str) -> str:
+    """Returns the bugs in `state`, under one heading for each harm that has any."""
+    sections = []
     for harm, heading in HARM_HEADINGS.items():
-        lines += [f"## {heading}", ""]
-        for bug in (bug for bug in bugs if bug.harm == harm):
-            if not bug.is_fixed:
-                lines.append(f"- {bug.summary}{' *No fix.*' if bug.state == 'unfixable' else ''}")
-            lines.append(f"  <!-- {bug.id} -->")
-        lines.append("")
-    return "\n".join(lines)
+        if items := [f"- {bug.summary} ({bug.id})\n" for bug in bugs if (bug.state, bug.harm) == (state, harm)]:
+            sections.append(f"\n{heading_marker} {heading}\n\n{''.join(items)}")
+    return "".join(sections)
+
+
+def render_documents(bugs: list[Bug]) -> dict[Path, str]:
+    """Returns the expected text of each file that is generated from `bugs`, wholly or in part."""
+    readme_section = f"{README_INTRODUCTION}{render_bug_list(bugs, 'open', '###')}\n"
+    readme, match_count = README_SECTION_PATTERN.subn(lambda _: readme_section, README_PATH.read_text())
+    if match_count != 1:
+        raise ValueError(f"{README_PATH} has {match_count} sections named 'Known issues'; expected 1")
+    limits = KNOWN_ISSUES_INTRODUCTION + render_bug_list(bugs, "unfixable", "##")
+    return {README_PATH: readme, KNOWN_ISSUES_PATH: limits}
 
 
 def list_errors(bugs: list[Bug]) -> list[str]:
     errors = [error for bug in bugs for error in list_entry_errors(bug)]
     errors += [f"{path} is in no entry of bugs.toml" for path in list_unlisted_scripts(bugs)]
-    if render_known_issues(bugs) != KNOWN_ISSUES_PATH.read_text():
-        errors.append("docs/known-issues.md differs from bugs.toml; run `reproductions/bug_table.py update-docs`")
+    for path, text in render_documents(bugs).items():
+        if text != path.read_text():
+            errors.append(f"{path.name} differs from bugs.toml; run `reproductions/bug_table.py update-docs`")
     return errors
 
 
@@ -156,6 +173,7 @@ def mark_bug(bug: Bug, state: str, covered_by: list[str]) -> Bug:
     bug = replace(bug, state=state)
     if bug.is_fixed:
         bug = replace(bug, scripts=bug.scripts + bug.fixed_scripts, fixed_scripts=[], test="", ci=False)
+        bug = replace(bug, untestable="")
     if covered_by:
         scripts = [script for script in bug.scripts if (ROOT / script.split()[0]).is_file()]
         bug = replace(bug, covered_by=covered_by, scripts=scripts, attempts=bug.attempts if scripts else 1)
@@ -165,9 +183,9 @@ def mark_bug(bug: Bug, state: str, covered_by: list[str]) -> Bug:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("check", help="validate the table, and compare docs/known-issues.md with it")
-    commands.add_parser("update-docs", help="rewrite docs/known-issues.md")
-    mark_parser = commands.add_parser("mark", help="set the state of bugs, and update docs/known-issues.md")
+    commands.add_parser("check", help="validate the table, and compare the known issues with it")
+    commands.add_parser("update-docs", help="rewrite the known issues")
+    mark_parser = commands.add_parser("mark", help="set the state of bugs, and update the known issues")
     mark_parser.add_argument("state", choices=STATES)
     mark_parser.add_argument("bug_ids", nargs="+")
     mark_parser.add_argument(
@@ -185,7 +203,8 @@ def main() -> int:
         TABLE_PATH.write_text(text)
     bugs = load_bugs()
     if options.command != "check":
-        KNOWN_ISSUES_PATH.write_text(render_known_issues(bugs))
+        for path, text in render_documents(bugs).items():
+            path.write_text(text)
     errors = list_errors(bugs)
     for error in errors:
         print(f"error: {error}", file=sys.stderr)

@@ -1,6 +1,5 @@
 import contextlib
 import io
-import subprocess
 import tempfile
 import unittest
 from pathlib import Path
@@ -98,30 +97,34 @@ class TableTest(unittest.TestCase):
 
 
 class KnownIssuesTest(unittest.TestCase):
-    def test_bugs_that_are_not_fixed_are_listed_by_harm(self):
+    def test_readme_lists_open_bugs_by_harm_and_the_page_lists_the_unfixable(self):
         bugs = [
             Bug("F1", "open", "A.", "delay"),
             Bug("F2", "unfixable", "B.", "loss"),
             Bug("F3", "fixed", "C.", "leak"),
+            Bug("F4", "open", "D.", "leak"),
         ]
-        items = [line for line in bug_table.render_known_issues(bugs).splitlines() if line.startswith("- ")]
-        self.assertEqual(items, ["- B. *No fix.*", "- A."])
+        documents = bug_table.render_documents(bugs)
+        section = bug_table.README_SECTION_PATTERN.search(documents[bug_table.README_PATH])[0]
+        for text, expected in (
+            (section, ["- D. (F4)", "- A. (F1)"]),
+            (documents[bug_table.KNOWN_ISSUES_PATH], ["- B. (F2)"]),
+        ):
+            self.assertEqual([line for line in text.splitlines() if line.startswith("- ")], expected)
 
-    def test_outdated_page_is_reported(self):
-        with tempfile.NamedTemporaryFile("w") as file, mock.patch("bug_table.KNOWN_ISSUES_PATH", Path(file.name)):
-            Path(file.name).write_text(bug_table.render_known_issues([Bug("F1", "open", "A.", "delay")]))
-            for state, is_outdated in (("open", False), ("unfixable", True), ("fixed", True)):
+    def test_outdated_documents_are_reported(self):
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            mock.patch("bug_table.KNOWN_ISSUES_PATH", Path(directory, "known-issues.md")),
+            mock.patch("bug_table.README_PATH", Path(directory, "README.md")),
+        ):
+            bug_table.README_PATH.write_text("## Known issues\n\n## Documentation\n")
+            for path, text in bug_table.render_documents([Bug("F1", "open", "A.", "delay")]).items():
+                path.write_text(text)
+            for state, expected in (
+                ("open", []),
+                ("unfixable", ["README.md", "known-issues.md"]),
+                ("fixed", ["README.md"]),
+            ):
                 errors = bug_table.list_errors([Bug("F1", state, "A.", "delay")])
-                self.assertEqual(any("known-issues.md differs" in error for error in errors), is_outdated)
-
-    def test_fixes_of_adjacent_bugs_merge(self):
-        def render_page(*states):
-            bugs = [Bug(f"F{index}", state, f"Summary {index}.", "delay") for index, state in enumerate(states)]
-            return bug_table.render_known_issues(bugs)
-
-        with tempfile.TemporaryDirectory() as directory:
-            versions = {"ours": ("fixed", "open"), "base": ("open", "open"), "theirs": ("open", "fixed")}
-            for name, states in versions.items():
-                Path(directory, name).write_text(render_page(*states))
-            merged = subprocess.check_output(["git", "merge-file", "--stdout", *versions], cwd=directory, text=True)
-        self.assertEqual(merged, render_page("fixed", "fixed"))
+                self.assertEqual([error.split()[0] for error in errors if "differs" in error], expected)
