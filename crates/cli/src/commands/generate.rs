@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use tpir_editor::{
-    ClinicArgs, ClinicTable, NearbyOptions, TitleEntry, generate_index_records, generate_nearby_records,
+    ClinicArgs, ClinicTable, ListedRows, NearbyOptions, TitleEntry, generate_index_records, generate_nearby_records,
 };
 
 use super::import::GeneratedImportArguments;
@@ -24,7 +24,7 @@ pub enum Arguments {
         /// List a record that has keywords under the first one, as in "Asthma: What are its symptoms?"
         #[arg(long)]
         by_keyword: bool,
-        /// The start of the pages' keys. Every other record with this prefix is deleted.
+        /// The start of the pages' keys. Other generated records with this prefix are deleted.
         #[arg(long, value_name = "TEXT", default_value = "index/", value_parser = parse_prefix)]
         prefix: String,
         #[command(flatten)]
@@ -36,7 +36,7 @@ pub enum Arguments {
         files: Box<ClinicArgs>,
         #[command(flatten)]
         options: NearbyOptions,
-        /// The start of the lists' keys. Every other record with this prefix is deleted.
+        /// The start of the lists' keys. Other generated records with this prefix are deleted.
         #[arg(long, value_name = "TEXT", default_value = DEFAULT_NEARBY_PREFIX, value_parser = parse_prefix)]
         prefix: String,
         #[command(flatten)]
@@ -66,9 +66,25 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Arguments::Nearby { files, options, prefix, import } => {
             let table = ClinicTable::read_files(&files)?;
             table.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+            let exit_code = run_editor_task(check_removed_rows(&import, &table, &prefix))?;
+            if exit_code != ExitCode::SUCCESS {
+                return Ok(exit_code);
+            }
             import.import_records(&prefix, generate_nearby_records(&table, &prefix, options))
         }
     }
+}
+
+/// Applies `--max-delete-percent` to each input file. Most records are map cells, which outlast a truncated file.
+async fn check_removed_rows(import: &GeneratedImportArguments, table: &ClinicTable, prefix: &str) -> Result<()> {
+    let _progress = start_progress("Reading the lists", None);
+    let scope = ScopeArguments { prefixes: vec![prefix.into()] }.to_scope()?;
+    let mut records = import.editor.create_client()?.with_listing_scope(scope).export_records().await?;
+    let mut listed_rows = ListedRows::default();
+    while let Some(record) = records.next().await? {
+        listed_rows.add_record(record, prefix);
+    }
+    listed_rows.check_removals(table, import.max_delete_percent)
 }
 
 pub fn parse_prefix(text: &str) -> Result<String, String> {

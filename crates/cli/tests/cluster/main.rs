@@ -17,6 +17,7 @@ mod fixture;
 mod generated_records;
 mod history;
 mod history_expiry;
+mod import_options;
 mod keys;
 mod lifecycle;
 mod load;

@@ -25,10 +25,10 @@ pub const RETAINED_REVERTED_COUNT: usize = 16;
 pub const MAX_CORRECTION_HASH_COUNT: usize = 1000;
 
 /// Eight bytes of the hash of each field. All zero for an absent record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FieldHashes(pub [FieldHash; FIELD_COUNT]);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FieldHash(#[serde(with = "hex")] pub [u8; 8]);
 
 /// A set of fields. Bit `i` stands for index `i` of [`FieldHashes`].

@@ -2,6 +2,7 @@
 //! them.
 
 mod clinics;
+mod listed_rows;
 mod nearby;
 mod phone_format;
 mod postcodes;
@@ -9,6 +10,7 @@ mod source_file;
 mod title_index;
 
 pub use clinics::{ClinicArgs, ClinicTable};
+pub use listed_rows::ListedRows;
 pub use nearby::{DistanceUnit, NearbyOptions, generate_nearby_records};
 pub use title_index::{TitleEntry, generate_index_records};
 use tpir_protocol::edit::UserRecord;

@@ -5,7 +5,9 @@
 mod batches;
 mod corrections;
 mod declaration;
+mod equivalence;
 mod former_values;
+mod generated;
 mod key_history;
 mod plan;
 mod reservation;

@@ -12,7 +12,8 @@ mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use generate::{
-    ClinicArgs, ClinicTable, DistanceUnit, NearbyOptions, TitleEntry, generate_index_records, generate_nearby_records,
+    ClinicArgs, ClinicTable, DistanceUnit, ListedRows, NearbyOptions, TitleEntry, generate_index_records,
+    generate_nearby_records,
 };
 pub use import::{
     ChangedKeys, Corrections, DeclarationPlan, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits,

@@ -25,6 +25,11 @@ pub(crate) fn format_key_destination(key: &str) -> String {
     path.strip_prefix('/').map_or_else(|| format!("/{path}"), |rest| format!("/%2F{rest}"))
 }
 
+/// Returns whether a value of `format` can have links.
+pub(crate) fn is_markup(format: Option<ValueFormat>) -> bool {
+    matches!(format, Some(ValueFormat::Html | ValueFormat::Markdown))
+}
+
 /// Returns the keys that the links of `record` name.
 pub fn list_linked_keys(record: &Record) -> Vec<String> {
     let Ok(text) = str::from_utf8(&record.value) else { return Vec::new() };
@@ -35,7 +40,7 @@ pub fn list_linked_keys(record: &Record) -> Vec<String> {
 pub(crate) fn replace_destinations(
     text: &str,
     format: Option<ValueFormat>,
-    map_destination: impl Fn(&str) -> Option<String>,
+    mut map_destination: impl FnMut(&str) -> Option<String>,
 ) -> String {
     let (mut result, mut offset) = (String::with_capacity(text.len()), 0);
     for Link { destination, range, before, after } in list_links(text, format) {

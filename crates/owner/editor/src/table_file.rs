@@ -78,11 +78,14 @@ struct MessageList {
 pub(crate) struct TableRow {
     /// What the row makes of an absent key.
     pub record: Record,
+    /// The value in the file, if an option has rewritten it.
+    pub source_value: Option<Vec<u8>>,
     pub declaration_changes: DeclarationChanges,
     /// The value of `--topic-field`, if that is given.
-    topic: Option<Box<str>>,
+    pub topic: Option<Box<str>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every row is a record")]
 enum DecodedRow {
     Record(TableRow),
     Blank,

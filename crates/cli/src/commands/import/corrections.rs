@@ -26,11 +26,14 @@ pub struct CorrectionArguments {
     /// State that the file has the corrections before this version whose history is lost. Known ones are still kept.
     #[arg(long, value_name = "VERSION", conflicts_with_all = ["overwrite_corrections", "keep_edits_after"])]
     accept_gaps_before: Option<u64>,
+    /// A generator replaces the earlier corrections of its own records, but no edit that follows the comparison.
+    #[arg(skip)]
+    is_generated: bool,
 }
 
 impl CorrectionArguments {
-    pub(super) fn overwrite_all() -> Self {
-        Self { overwrite_corrections: true, ..Self::default() }
+    pub(super) fn for_generator() -> Self {
+        Self { is_generated: true, ..Self::default() }
     }
 
     /// Changes `plan` so that it undoes only the corrections that these options allow, and reports them in `details`.
@@ -43,6 +46,10 @@ impl CorrectionArguments {
         details: &mut Details,
     ) -> Result<()> {
         let _progress = start_progress("Reading the history", None);
+        if self.is_generated {
+            details.add_edits("later_edits", "keep", &plan.keep_manual_records(client).await?);
+            return Ok(plan.restore_former_declarations(client).await?);
+        }
         if let Some(after_version) = self.keep_edits_after {
             let preserved = plan.preserve_later_edits(client, scope, after_version).await?;
             let comparison = plan.compare_with_version(client, file, after_version, &preserved).await?;

@@ -3,13 +3,13 @@
 use std::io::BufWriter;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tpir_editor::{FileFormat, TableFile, TableFileArgs, TableFileWriter};
 use tpir_protocol::edit::UserRecord;
 
 use super::corrections::CorrectionArguments;
 use super::{Arguments, HistoryArguments, import_file};
-use crate::editing::{EditorArguments, ScopeArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, ScopeArguments, start_progress};
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
@@ -17,9 +17,10 @@ pub struct GeneratedImportArguments {
     /// Count the differences, but write nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Write nothing if more than this percentage of the records below --prefix would be deleted.
+    /// Write nothing if more than this percentage of the records below --prefix, of their postcodes or of their
+    /// clinics would be deleted.
     #[arg(long, value_name = "PERCENT", default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=100))]
-    max_delete_percent: u64,
+    pub max_delete_percent: u64,
     #[command(flatten)]
     history: HistoryArguments,
     #[command(flatten)]
@@ -27,13 +28,9 @@ pub struct GeneratedImportArguments {
 }
 
 impl GeneratedImportArguments {
-    /// Writes those of `records` that differ from the table, and deletes the other records below `prefix`.
+    /// Writes those of `records` that differ from the table, and deletes the other generated records below `prefix`.
     pub fn import_records(self, prefix: &str, records: impl IntoIterator<Item = UserRecord>) -> Result<ExitCode> {
         let scope = ScopeArguments { prefixes: vec![prefix.into()] };
-        let exit_code = run_editor_task(check_prefix(&self.editor, &scope))?;
-        if exit_code != ExitCode::SUCCESS {
-            return Ok(exit_code);
-        }
         let progress = start_progress("Generating", None);
         let temporary_file =
             tempfile::NamedTempFile::with_suffix(".jsonl").context("cannot create a temporary file")?;
@@ -47,7 +44,7 @@ impl GeneratedImportArguments {
             dry_run: self.dry_run,
             list_keys: false,
             check_links: true,
-            corrections: CorrectionArguments::overwrite_all(),
+            corrections: CorrectionArguments::for_generator(),
             scope,
             delete_missing: true,
             delete_missing_titles: false,
@@ -60,17 +57,4 @@ impl GeneratedImportArguments {
         };
         import_file(&TableFile::open(temporary_file.path(), &arguments.table_file)?, &arguments)
     }
-}
-
-/// No generated record has a title, so one with a title shows that the prefix is that of other records.
-async fn check_prefix(editor: &EditorArguments, scope: &ScopeArguments) -> Result<()> {
-    let mut entries = editor.create_client()?.with_listing_scope(scope.to_scope()?).list_keys().await?;
-    while let Some(entry) = entries.next().await? {
-        ensure!(
-            entry.title_bytes == 0,
-            "record {:?} has a title, and would be replaced or deleted; pass a --prefix that only generated records have",
-            entry.key
-        );
-    }
-    Ok(())
 }

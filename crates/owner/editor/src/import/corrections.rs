@@ -5,11 +5,12 @@ use std::collections::HashMap;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::MAX_OPERATION_COUNT;
-use tpir_protocol::history::{HistoryGap, LaterEdit};
-use tpir_protocol::provenance::{EditFilter, ProvenanceReply, ProvenanceRequest};
+use tpir_protocol::history::{EditOrigin, HistoryGap, LaterEdit};
+use tpir_protocol::provenance::{EditFilter, KeyProvenance, ProvenanceReply, ProvenanceRequest};
 
-use super::key_history::{CONCURRENT_PAGE_COUNT, read_provenance};
-use super::plan::ImportPlan;
+use super::equivalence::{RowComparison, may_be_rewritten};
+use super::key_history::{CONCURRENT_KEY_COUNT, CONCURRENT_PAGE_COUNT, read_provenance};
+use super::plan::{EditSource, ImportPlan, PendingEdit};
 use super::verdict::{Row, Verdict, find_confirmed_edit, judge_row};
 use crate::{ApiClient, TableFile};
 
@@ -46,20 +47,20 @@ impl ImportPlan {
         let mut corrections = Corrections::default();
         while let Some(ProvenanceReply { records, gap, .. }) = replies.try_next().await? {
             corrections.gap = corrections.gap.into_iter().chain(gap).max_by_key(|gap| gap.before_version);
-            for record in records {
+            let judge_record = async |record: KeyProvenance| {
                 let edit = edits.get(&*record.key).context("the publisher returned a key that was not requested")?;
-                let row = Row::new(edit.build_operation(Some(file), self.options)?);
-                let Some((verdict, origin)) = judge_row(&row, &record, client.get_editor_name(), gap) else { continue };
-                let is_import = origin.is_some_and(|origin| origin.import_id.is_some());
+                anyhow::Ok((self.judge_edit(client, file, edit, &record, gap).await?, record.key))
+            };
+            let mut verdicts = stream::iter(records).map(judge_record).buffer_unordered(CONCURRENT_KEY_COUNT);
+            while let Some((verdict, key)) = verdicts.try_next().await? {
+                let Some((verdict, origin)) = verdict else { continue };
                 let list = match verdict {
-                    // A file with no unchanged row may itself correct that import, so skipping the row is no safer.
-                    Verdict::OutdatedRow if self.same_content_count == 0 && is_import => &mut corrections.conflicts,
                     Verdict::OutdatedRow => &mut corrections.outdated_rows,
                     Verdict::Conflict => &mut corrections.conflicts,
                     Verdict::Unknown => &mut corrections.unknown,
                     Verdict::Superseded => &mut corrections.superseded,
                 };
-                list.push(LaterEdit { origin: origin.cloned(), key: record.key });
+                list.push(LaterEdit { origin, key });
             }
         }
         let Corrections { outdated_rows, conflicts, superseded, unknown, .. } = &mut corrections;
@@ -67,6 +68,45 @@ impl ImportPlan {
             edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
         }
         Ok(corrections)
+    }
+
+    /// Like [`judge_row`], but a row is not new only because the import's options differ from those of an earlier one.
+    async fn judge_edit(
+        &self,
+        client: &ApiClient,
+        file: &TableFile,
+        edit: &PendingEdit,
+        provenance: &KeyProvenance,
+        gap: Option<HistoryGap>,
+    ) -> Result<Option<(Verdict, Option<EditOrigin>)>> {
+        let (row, editor) = (Row::new(edit.build_operation(Some(file), self.options)?), client.get_editor_name());
+        let mut result = judge_row(&row, provenance, editor, gap).map(|(verdict, origin)| (verdict, origin.cloned()));
+        let is_protected =
+            |result: &Option<(Verdict, _)>| matches!(result, Some((verdict, _)) if *verdict != Verdict::Superseded);
+        let is_exactly_protected = is_protected(&result);
+        if let EditSource::Row(location) = edit.source
+            && !provenance.edits.is_empty()
+            && !matches!(result, Some((Verdict::OutdatedRow, _)))
+            && let table_row = file.read_row(location)?
+            && may_be_rewritten(&table_row, self.inheriting_rows.get(&edit.key).is_some_and(|row| row.inherits_markup))
+        {
+            let comparison = RowComparison::load(client, table_row, provenance).await?;
+            let results = result.into_iter().chain(comparison.judge_normalized_row(&row, provenance, editor, gap));
+            result = results.min_by_key(|&(verdict, _)| verdict);
+            if !is_protected(&result)
+                && let Some(origin) = comparison.find_unverifiable_edit(&row, provenance, editor)
+            {
+                result = Some((Verdict::OutdatedRow, Some(origin.clone())));
+            }
+        }
+        // A file with no unchanged row may itself correct that import, so skipping the row is no safer.
+        if let Some((verdict @ Verdict::OutdatedRow, Some(EditOrigin { import_id: Some(_), .. }))) = &mut result
+            && is_exactly_protected
+            && self.same_content_count == 0
+        {
+            *verdict = Verdict::Conflict;
+        }
+        Ok(result)
     }
 
     /// Plans to write the unchanged rows that have another editor's correction, so that the history shows that this

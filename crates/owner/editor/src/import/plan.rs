@@ -13,6 +13,7 @@ use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
 use tpir_table::{Declaration, SearchHints, ValueFormat};
 
+use crate::links::is_markup;
 use crate::markup::{UndeclaredMarkup, find_markup};
 use crate::table_file::TableRow;
 use crate::{ApiClient, ApiError, ReadingOrderCheck, RecordLocation, TableFile};
@@ -70,12 +71,18 @@ pub struct ImportPlan {
     pub(super) confirmations: Vec<PendingEdit>,
     /// The net growth of the table that `puts` cause, before compression.
     pub(super) added_bytes: u64,
+    /// The first listed key whose record has a title.
+    pub(super) titled_key: Option<String>,
+    /// The keys of `deletions` whose records are declared as Markdown.
+    pub(super) deleted_markdown_keys: HashSet<String>,
 }
 
 /// A row that changes its record's value, and omits a format or a language that the record declares.
 pub(super) struct InheritingRow {
     pub value_hash: HexHash,
     pub declaration_changes: DeclarationChanges,
+    /// Whether the omitted format is Markdown or HTML.
+    pub inherits_markup: bool,
 }
 
 /// Numbers of records, by what the import does with them.
@@ -175,8 +182,10 @@ impl ImportPlan {
         let (mut written_bytes, mut replaced_bytes, mut deleted_bytes) = (0, 0, 0);
         let (mut unchanged_rows, mut same_content_count) = (Vec::new(), 0);
         let (mut undeclared_markup, mut inheriting_rows) = (UndeclaredMarkup::default(), HashMap::new());
+        let (mut titled_key, mut deleted_markdown_keys) = (None, HashSet::new());
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
+            titled_key = titled_key.or_else(|| has_title(&entry).then(|| entry.key.clone()));
             match records.remove_entry(entry.key.as_str()) {
                 Some((key, record)) => {
                     undeclared_markup.add_value(&key, record.markup.filter(|_| entry.declaration.format.is_none()));
@@ -202,7 +211,10 @@ impl ImportPlan {
                         && declaration_changes.apply_to(entry.declaration)
                             != declaration_changes.apply_to(Declaration::default())
                     {
-                        inheriting_rows.insert(key.clone(), InheritingRow { value_hash, declaration_changes });
+                        let inherits_markup =
+                            declaration_changes.format.is_none() && is_markup(entry.declaration.format);
+                        inheriting_rows
+                            .insert(key.clone(), InheritingRow { value_hash, declaration_changes, inherits_markup });
                     }
                     written_bytes += u64::from(record.value_bytes);
                     replaced_bytes += entry.value_bytes;
@@ -213,6 +225,8 @@ impl ImportPlan {
                 None if options.delete_missing => {
                     counts.deleted += 1;
                     deleted_bytes += entry.value_bytes;
+                    let is_markdown = entry.declaration.format == Some(ValueFormat::Markdown);
+                    deleted_markdown_keys.extend(is_markdown.then(|| entry.key.clone()));
                     deletions.push(PendingEdit {
                         content_bytes: entry.key.len() as u32,
                         title_change_count: has_title(&entry).into(),
@@ -247,6 +261,8 @@ impl ImportPlan {
             same_content_count,
             confirmations: Vec::new(),
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
+            titled_key,
+            deleted_markdown_keys,
         })
     }
 

@@ -48,6 +48,10 @@ impl Row {
         Self { fields: FieldHashes::new(Some(&record)), is_inherited }
     }
 
+    pub fn map_fields(&self, map_hashes: impl FnOnce(FieldHashes) -> FieldHashes) -> Self {
+        Self { fields: map_hashes(self.fields), ..*self }
+    }
+
     pub fn matches_record(&self, record: FieldHashes) -> bool {
         self.apply_to(record) == record
     }

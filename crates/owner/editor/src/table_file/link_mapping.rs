@@ -1,6 +1,8 @@
 //! Turns the links to a site's own pages into links to keys, which readers follow privately.
 
-use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
 use fluent_uri::{Iri, IriRef};
 use percent_encoding::percent_encode_byte;
 use tpir_table::Record;
@@ -43,20 +45,21 @@ impl LinkMapping {
         Ok(Self { pairs, url_field, ignored_parameters: arguments.ignored_link_parameters.clone() })
     }
 
-    /// Changes only a value that `record` declares as Markdown or HTML.
-    pub fn map_links(&self, record: &mut Record, fields: &impl Fields) -> Result<()> {
+    /// Returns the value of `record` with mapped links, or `None` without an option that maps any. Only a value that
+    /// `record` declares as Markdown or HTML has links.
+    pub fn map_links(&self, record: &Record, fields: &impl Fields) -> Result<Option<Vec<u8>>> {
         let page_url = self.read_page_url(fields)?;
-        if (page_url.is_some() || !self.pairs.is_empty())
-            && let Ok(text) = str::from_utf8(&record.value)
-        {
-            let map_destination =
-                |destination: &str| match page_url.as_ref().and_then(|base| resolve_url(destination, base)) {
-                    Some(url) => self.map_url(&url).or_else(|| Some(escape_destination(&url))),
-                    None => self.map_url(destination),
-                };
-            record.value = replace_destinations(text, record.declaration.format, map_destination).into();
+        if page_url.is_none() && self.pairs.is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        let Ok(text) = str::from_utf8(&record.value) else { return Ok(None) };
+        let mut result = Ok(());
+        let value = replace_destinations(text, record.declaration.format, |destination| {
+            let url = page_url.as_ref().and_then(|base| resolve_url(destination, base));
+            let key = self.map_url(url.as_deref().unwrap_or(destination)).map_err(|error| result = Err(error)).ok()?;
+            key.as_deref().map(format_key_destination).or(url.as_deref().map(escape_destination))
+        });
+        result.map(|()| Some(value.into()))
     }
 
     /// Returns `None` without `--url-field`, or if the row leaves that field empty.
@@ -68,7 +71,8 @@ impl LinkMapping {
         url.map(Some).with_context(|| format!("--url-field {name:?} is {text:.80}; expected an http or https URL"))
     }
 
-    fn map_url(&self, url: &str) -> Option<String> {
+    /// Returns the key that `url` names. Fails if it has no host, and the prefixes of two hosts give different keys.
+    fn map_url(&self, url: &str) -> Result<Option<String>> {
         let url = remove_fragment(url);
         let (url, query) = url.split_once('?').unwrap_or((url, ""));
         let is_significant = |parameter: &&str| {
@@ -77,15 +81,25 @@ impl LinkMapping {
         };
         let query = Vec::from_iter(query.split('&').filter(is_significant)).join("&");
         let url = &if query.is_empty() { url.into() } else { format!("{url}?{query}") };
-        self.pairs.iter().find_map(|PrefixPair { url_prefix, path_offset, key_prefix }| {
+        let matches = self.pairs.iter().filter_map(|PrefixPair { url_prefix, path_offset, key_prefix }| {
             let (host, path_prefix) = url_prefix.split_at(*path_offset);
             let path = match remove_scheme(url) {
                 Some(rest) => rest.split_at_checked(host.len()).filter(|parts| parts.0.eq_ignore_ascii_case(host))?.1,
                 None => url,
             };
             let name = path.strip_prefix(path_prefix)?.trim_end_matches('/');
-            (!name.is_empty()).then(|| format_key_destination(&format!("{key_prefix}{}", decode_path(name))))
-        })
+            (!name.is_empty()).then(|| (host.to_ascii_lowercase(), format!("{key_prefix}{}", decode_path(name))))
+        });
+        // The longest prefix of each host is inserted last.
+        let mut keys = BTreeMap::from_iter(matches.rev()).into_values();
+        let Some(key) = keys.next() else { return Ok(None) };
+        if let Some(other_key) = keys.find(|other_key| *other_key != key) {
+            bail!(
+                "the link {url:?} has no host, and --link-prefix maps it to both {key:?} and {other_key:?}; pass \
+                 --url-field with the field that has the row's own URL, or import each site's rows separately"
+            );
+        }
+        Ok(Some(key))
     }
 }
 

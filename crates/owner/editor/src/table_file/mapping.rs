@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fmt;
+use std::mem::replace;
 
 use anyhow::{Context, Result, bail};
 use base64::Engine;
@@ -111,14 +112,15 @@ impl FieldMapping {
             hints: self.hints.build_hints(fields)?,
             ..Record::new([&*self.key_prefix, &key].concat(), value)
         };
-        self.links.map_links(&mut record, fields)?;
+        let mut source_value = self.links.map_links(&record, fields)?.map(|value| replace(&mut record.value, value));
         if let Some(element) = &self.style_element
             && record.declaration.format == Some(ValueFormat::Html)
             && !record.value.ends_with(element.as_bytes())
         {
+            source_value.get_or_insert_with(|| record.value.clone());
             record.value.extend(element.as_bytes());
         }
-        Ok(TableRow { record, declaration_changes, topic: self.hints.read_topic(fields)? })
+        Ok(TableRow { record, source_value, declaration_changes, topic: self.hints.read_topic(fields)? })
     }
 
     /// A row without the first title field has no title. The other fields are left out where they are empty.

@@ -127,3 +127,16 @@ fn a_style_sheet_is_appended_once_and_only_to_html() {
     std::fs::write(&sheet, "<style>[class]{}</STYLE>").unwrap();
     assert!(read_mapped_record("", "html", &options).unwrap_err().to_string().contains("without the tags"));
 }
+
+#[test]
+fn a_link_that_the_prefixes_of_two_hosts_could_map_needs_the_url_of_its_row() {
+    let options = "--link-prefix https://example.org/ adults/ --link-prefix https://children.example.org/ children/";
+    let read_value = |link: &str, options: &str| {
+        read_mapped_record(&format!("[a]({link})"), "markdown", options).map(|record| record.value)
+    };
+    let error = read_value("/dose", options).unwrap_err().to_string();
+    assert!(error.contains("\"children/dose\" and \"adults/dose\"; pass --url-field"), "{error}");
+    assert_eq!(read_value("/dose", &format!("{options} --url-field url")).unwrap(), b"[a](/adults/dose)");
+    assert_eq!(read_value("https://example.org/dose", options).unwrap(), b"[a](/adults/dose)");
+    assert_eq!(read_value("/dose", &options.replace(" children/", " adults/")).unwrap(), b"[a](/adults/dose)");
+}
