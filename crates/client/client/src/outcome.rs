@@ -72,6 +72,10 @@ pub enum RefusalReason {
     InvalidKey,
     #[error("the operators are overloaded")]
     Overloaded,
+    /// The lookup was refused before any query, by the queue of [`crate::ClientOptions::max_concurrent_lookups`].
+    #[cfg(feature = "native")]
+    #[error("this client has more waiting lookups than it can serve within their timeout")]
+    ClientOverloaded,
     /// Lists the operators that failed in the last round.
     #[error("fewer than five operators are available: operators {} are unreachable or not serving", join_ids(.0))]
     Unavailable(Vec<OperatorId>),
@@ -103,6 +107,8 @@ impl RefusalReason {
         match self {
             Self::InvalidKey => "invalid_key",
             Self::Overloaded => "overloaded",
+            #[cfg(feature = "native")]
+            Self::ClientOverloaded => "overloaded",
             Self::Unavailable(_) | Self::RelaysFailed(_) => "unavailable",
             Self::Unverifiable => "unverifiable",
             Self::NoCommonVersion { .. } => "no_common_version",

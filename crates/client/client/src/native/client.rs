@@ -9,18 +9,19 @@ use std::time::{Duration, UNIX_EPOCH};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use http::Method;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
+use super::decoder::{Budget, Decoder};
 use super::exchange::await_reply;
 use super::floor_file::FloorFile;
-use super::lookup_queue::LookupQueue;
+use super::lookup_queue::{LookupQueue, QueueFull};
 use super::process_local::ProcessLocal;
 use super::reservation_directory::ReservationDirectory;
 use super::root_directory::RootDirectory;
 use super::stall_monitor::StallMonitor;
-use super::worker::{extend_timeout, run_before_deadline, run_with_margin};
+use super::worker::{extend_timeout, run_with_margin};
 use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
 use crate::sans_io::{
     EndpointPolicy, Exchange, ExchangeEvent, Floor, InvalidConfig, Planner, PlannerStep, Reader, RelayExchange,
@@ -31,16 +32,21 @@ use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason}
 /// The time that [`Client::get`] allows for decoding a record, besides [`FetchedRow::compute_decoding_delay`]. Decoding
 /// takes microseconds, but one preemption can take 10 ms.
 const DECODING_TIMEOUT: Duration = Duration::from_millis(20);
+/// The part of [`DECODING_TIMEOUT`] that decoding takes at most without a preemption.
+const DECODING_DURATION: Duration = Duration::from_micros(250);
 /// Replaces [`DECODING_TIMEOUT`] under [`ClientOptions::accepts_late_results`].
 const DECODING_MARGIN: Duration = Duration::from_millis(1);
 /// The floor is stored within the lookup's timeout, or within this time if less remains.
 const MIN_STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A lookup that the client's own queue refuses may be repeated after one to two times this.
+const MIN_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A reader of one table. Clones share the connections and the floor. Lookups run inside a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<ProcessLocal<Shared>>,
     state: Arc<ProcessLocal<ClientState>>,
+    decoder: Arc<ProcessLocal<Decoder>>,
     clock_origin: Instant,
     pub(super) accepts_late_results: bool,
 }
@@ -90,15 +96,14 @@ impl Client {
         config: Arc<ClientConfig>,
         session: Session,
         transport: Arc<dyn Transport>,
-        floor: u64,
-        floor_file: Option<FloorFile>,
-        root_directory: Option<RootDirectory>,
+        (floor, floor_file, root_directory): (u64, Option<FloorFile>, Option<RootDirectory>),
+        decoder: Arc<ProcessLocal<Decoder>>,
         options: ClientOptions,
     ) -> Self {
         let (clock_origin, accepts_late_results) = (Instant::now(), options.accepts_late_results);
         let shared = Shared::new(config, options, session, transport, root_directory, clock_origin);
         let state = Arc::new(ProcessLocal::new(ClientState::new(&shared, floor, floor_file)));
-        Self { shared: Arc::new(ProcessLocal::new(shared)), state, clock_origin, accepts_late_results }
+        Self { shared: Arc::new(ProcessLocal::new(shared)), state, decoder, clock_origin, accepts_late_results }
     }
 
     fn get_shared(&self) -> Arc<Shared> {
@@ -145,7 +150,7 @@ impl Client {
 
     /// Like [`Self::get`], but waits until five operators serve `min_version` or a later version.
     pub async fn get_with_min_version(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<Outcome, Refusal> {
-        self.get_converted(key, min_version, |outcome, _| outcome).await
+        self.get_decoded(key.as_ref(), min_version, |outcome, _| outcome, DECODING_DURATION).await
     }
 
     /// Like [`Self::get_with_min_version`], and also runs `convert` on the other thread before the deadline. Its second
@@ -156,11 +161,22 @@ impl Client {
         min_version: u64,
         convert: fn(Outcome, u32) -> T,
     ) -> Result<T, Refusal> {
+        self.get_decoded(key.as_ref(), min_version, convert, DECODING_TIMEOUT).await
+    }
+
+    /// `work_duration` is the [`Budget::work_duration`] of decoding a small row and calling `convert`.
+    async fn get_decoded<T: Send + 'static>(
+        &self,
+        key: &[u8],
+        min_version: u64,
+        convert: fn(Outcome, u32) -> T,
+        work_duration: Duration,
+    ) -> Result<T, Refusal> {
         let _sampling = (!self.accepts_late_results).then(|| self.start_stall_sampling());
-        let mut planner = self.get_state().reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
+        let mut planner = self.get_state().reader.start_lookup(key, min_version, None, self.get_time());
         self.import_root_records().await?;
         let mut result = None;
-        while let PlannerStep::FindRecord(row) = self.run_planner(&mut planner).await? {
+        while let (PlannerStep::FindRecord(row), permit) = self.run_planner_with_permit(&mut planner).await? {
             let (delay, max_value_bytes, overtaken_result) =
                 (row.compute_decoding_delay(), row.max_value_bytes(), result.take());
             let decode_row = move |row: FetchedRow| {
@@ -169,9 +185,11 @@ impl Client {
                 row.find_record().map(|outcome| convert(outcome, max_value_bytes))
             };
             result = if self.accepts_late_results {
+                drop(permit);
                 Some(run_with_margin(DECODING_MARGIN + delay, || decode_row(row)).await)
             } else {
-                self.run_hidden_work(DECODING_TIMEOUT + delay, || row.prepare_decoder(), decode_row).await
+                let budget = Budget { timeout: DECODING_TIMEOUT + delay, work_duration: work_duration + delay };
+                self.run_hidden_work(budget, permit, || row.prepare_decoder(), decode_row).await
             };
         }
         result.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, planner.get_attempt_count()))?
@@ -211,32 +229,48 @@ impl Client {
         self.get_shared().stall_monitor.start_sampling()
     }
 
-    /// Calls [`run_before_deadline`] with a `timeout` that allows for this process's recent suspensions.
-    pub(super) async fn run_hidden_work<P, T: Send + 'static>(
+    /// Calls [`Decoder::run_before_deadline`] with a timeout that allows for this process's recent suspensions.
+    ///
+    /// The job keeps the lookup's `permit` until its thread has started, which bounds the decoder's queue.
+    pub(super) async fn run_hidden_work<P: 'static, T: Send + 'static>(
         &self,
-        timeout: Duration,
+        budget: Budget,
+        permit: Option<OwnedSemaphorePermit>,
         prepare: impl FnOnce() -> P + Send + 'static,
         work: impl FnOnce(P) -> T + Send + 'static,
     ) -> Option<T> {
         let is_contended = self.get_state().reader.floor.is_contended(self.get_time());
         let stall_duration =
             if is_contended { Duration::ZERO } else { self.get_shared().stall_monitor.estimate_stall_duration() };
-        let timeout = extend_timeout(timeout, stall_duration);
-        run_before_deadline(timeout, prepare, work).await
+        let budget = Budget { timeout: extend_timeout(budget.timeout, stall_duration), ..budget };
+        let prepare = || {
+            drop(permit);
+            prepare()
+        };
+        self.decoder.get_or_recreate(|_| Decoder::default()).run_before_deadline(budget, prepare, work).await
     }
 
     /// Performs the steps of `planner` up to the next one that depends on a key or returns the result, and returns that one.
     pub(super) async fn run_planner(&self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
+        Ok(self.run_planner_with_permit(planner).await?.0)
+    }
+
+    /// Like [`Self::run_planner`], and also returns the operation's permit from the [`LookupQueue`].
+    pub(super) async fn run_planner_with_permit(
+        &self,
+        planner: &mut Planner,
+    ) -> Result<(PlannerStep, Option<OwnedSemaphorePermit>), Refusal> {
         let (shared, state) = (self.get_shared(), self.get_state());
         let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*shared;
         let ClientState { reader: Reader { floor, .. }, floor_snapshot, reservation_directory, .. } = &*state;
         let _exchange = reservation_directory.as_ref().map(|directory| directory.start_exchange(floor, *clock_origin));
         // Without a permit the deadline has passed, so the first poll refuses the lookup.
         // A verified result needs none, and may be waiting for an operation that does.
-        let _permit = match planner.get_verified_version() {
-            Some(_) => None,
+        let permit = match planner.get_verified_version() {
+            Some(_) => Ok(None),
             None => lookup_permits.acquire_permit(planner.get_deadline().saturating_sub(self.get_time())).await,
         };
+        let (permit, started_at) = (permit.map_err(|QueueFull| create_overload_refusal())?, Instant::now());
         let (event_sender, mut events) = mpsc::unbounded_channel();
         loop {
             match planner.poll(self.get_time()) {
@@ -263,7 +297,8 @@ impl Client {
                 PlannerStep::Refuse(refusal) => return Err(refusal),
                 step => {
                     floor_snapshot.fetch_max(floor.get(), Ordering::SeqCst);
-                    return Ok(step);
+                    permit.iter().for_each(|_| lookup_permits.record_service_time(started_at.elapsed()));
+                    return Ok((step, permit));
                 }
             }
         }
@@ -411,6 +446,11 @@ impl Shared {
 /// Returns a session that uses the relays of `config`, with the system's wall clock.
 pub(super) fn create_session(config: &ClientConfig, policy: EndpointPolicy) -> Result<Session, InvalidConfig> {
     Session::with_relays(config, policy, Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()))
+}
+
+fn create_overload_refusal() -> Refusal {
+    let retry_after = MIN_RETRY_AFTER.mul_f64(1.0 + f64::from(generate_seed()[0]) / 256.0);
+    Refusal { retry_after: Some(retry_after), ..Refusal::new(RefusalReason::ClientOverloaded, 0) }
 }
 
 fn generate_seed() -> [u8; 32] {

@@ -11,7 +11,9 @@ use tpir_transport::browser::RelayTls;
 use tpir_transport::{TlsClientConfig, TlsError, Traffic};
 
 use super::client::create_session;
+use super::decoder::Decoder;
 use super::floor_file::FloorFile;
+use super::process_local::ProcessLocal;
 use super::root_directory::RootDirectory;
 use super::{Client, HttpTransport, Transport};
 use crate::sans_io::{InvalidConfig, LookupOptions};
@@ -43,7 +45,8 @@ pub struct ClientOptions {
     pub floor_file: Option<PathBuf>,
     /// Bounds the lookups that a client, with its clones and forks, runs at once. The default is 1,024. Further ones
     /// wait in order of arrival, without shares or requests, and the wait counts towards `lookup_timeout`.
-    /// After half of that, a lookup yields to newer ones.
+    /// If the queue has lasted for 0.5 s and a new lookup would wait for about half of that timeout, it is refused at
+    /// once with [`crate::RefusalReason::ClientOverloaded`].
     pub max_concurrent_lookups: NonZeroUsize,
     /// Waits for a record or a ranking that has missed its deadline, instead of refusing with `decoding_timed_out`,
     /// and returns records 19 ms sooner. The time of such a result depends on the key, so this is off by default. Turn it on if a person reads each
@@ -64,13 +67,15 @@ impl Default for ClientOptions {
     }
 }
 
-/// A parsed configuration. Creating a transport or a client from it opens no connection.
+/// A parsed configuration. Creating a transport or a client from it opens no connection. Its clients share the
+/// threads that decode records, so a program with many clients should create them from one factory.
 #[derive(Clone)]
 pub struct ClientFactory {
     config: Arc<ClientConfig>,
     configured_trust: Trust,
     tls_configs: Arc<[TlsClientConfig]>,
     relay_tls: RelayTls,
+    decoder: Arc<ProcessLocal<Decoder>>,
 }
 
 impl ClientFactory {
@@ -84,6 +89,7 @@ impl ClientFactory {
             relay_tls: RelayTls::new(config.relay_ca_certificate_pem.as_deref()).map_err(ClientError::RelayTls)?,
             configured_trust: Trust::from_config(config)?,
             config: Arc::new(config.clone()),
+            decoder: Arc::new(ProcessLocal::new(Decoder::default())),
         })
     }
 
@@ -102,7 +108,7 @@ impl ClientFactory {
             Ok((floor, Some(floor_file), Some(root_directory)))
         };
         let storage = options.floor_file.as_ref().map(open_storage).transpose().map_err(ClientError::FloorStorage)?;
-        let (floor, floor_file, root_directory) = storage.unwrap_or_default();
-        Ok(Client::from_parts(self.config.clone(), session, transport, floor, floor_file, root_directory, options))
+        let (config, decoder) = (self.config.clone(), self.decoder.clone());
+        Ok(Client::from_parts(config, session, transport, storage.unwrap_or_default(), decoder, options))
     }
 }

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::ready;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tpir_search::{SearchFilter, SearchResults, measure_round_delay};
 
+use super::decoder::Budget;
 use super::worker::{join_task, run_with_margin};
 use crate::sans_io::{PlannerStep, TitleSearch};
 use crate::{Client, FetchedRow, Refusal, RefusalReason, SearchError};
@@ -42,6 +44,10 @@ impl fmt::Debug for FetchedSearch {
     }
 }
 
+fn create_budget(round_delay: Duration) -> Budget {
+    Budget { timeout: round_delay, work_duration: round_delay }
+}
+
 impl Client {
     /// Privately searches the titles of one version. The number and timing of its lookups do not depend on `term`.
     ///
@@ -57,13 +63,16 @@ impl Client {
         term: &str,
         convert: fn(SearchResults) -> T,
     ) -> Result<T, SearchError> {
-        let rank_in_time = |fetched: FetchedSearch| async move {
+        let rank_in_time = |fetched: FetchedSearch, permit| async move {
             if self.accepts_late_results {
+                drop(permit);
                 return run_with_margin(fetched.round_delay, move || fetched.rank_titles().map(convert)).await;
             }
             let FetchedSearch { term, public_page, rows, round_delay } = fetched;
             let rank_titles = move |search: Result<TitleSearch, _>| search?.rank_titles(&term, rows).map(convert);
-            let results = self.run_hidden_work(round_delay, || TitleSearch::new(public_page), rank_titles).await;
+            let results = self
+                .run_hidden_work(create_budget(round_delay), permit, || TitleSearch::new(public_page), rank_titles)
+                .await;
             results.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, 0))?
         };
         self.run_search(term, rank_in_time).await?
@@ -71,14 +80,14 @@ impl Client {
 
     /// Performs the lookups of [`Self::search`], and leaves the ranking to the caller.
     pub async fn fetch_search(&self, term: &str) -> Result<FetchedSearch, Refusal> {
-        self.run_search(term, ready).await
+        self.run_search(term, |fetched, _| ready(fetched)).await
     }
 
     /// Returns the output of `process_rows` for the rows that the floor has not overtaken.
     async fn run_search<F: Future>(
         &self,
         term: &str,
-        process_rows: impl Fn(FetchedSearch) -> F,
+        process_rows: impl Fn(FetchedSearch, Option<OwnedSemaphorePermit>) -> F,
     ) -> Result<F::Output, Refusal> {
         let _sampling = self.start_stall_sampling();
         let measure_delay = || {
@@ -90,17 +99,24 @@ impl Client {
         self.import_root_records().await?;
         let mut output = None;
         loop {
-            let (step, term) = (self.run_planner(&mut planner).await?, term.to_owned());
+            let ((step, permit), term) = (self.run_planner_with_permit(&mut planner).await?, term.to_owned());
             let round_delay = round_delay.clone().await;
             match step {
                 PlannerStep::ChooseKeys { public_page } => {
                     // `rank_titles` reports a malformed page.
                     let choose_keys = move |search: Result<TitleSearch, _>| Some(search.ok()?.choose_keys(&term));
-                    let keys = self.run_hidden_work(round_delay, || TitleSearch::new(public_page), choose_keys).await;
+                    let keys = self
+                        .run_hidden_work(
+                            create_budget(round_delay),
+                            permit,
+                            || TitleSearch::new(public_page),
+                            choose_keys,
+                        )
+                        .await;
                     planner.handle_keys(keys.flatten(), self.get_time());
                 }
                 PlannerStep::RankTitles { public_page, rows } => {
-                    output = Some(process_rows(FetchedSearch { term, public_page, rows, round_delay }).await);
+                    output = Some(process_rows(FetchedSearch { term, public_page, rows, round_delay }, permit).await);
                 }
                 PlannerStep::Return => return Ok(output.expect("a search returns only after its ranking")),
                 _ => unreachable!("a search has no other key-dependent step"),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tpir_client::{Client, ClientOptions, RefusalReason};
 use tpir_protocol::lookup::QUERY_PATH;
 
@@ -61,6 +61,47 @@ async fn client_at_twice_its_capacity_answers_half_of_the_lookups_whatever_the_k
     let answer_count = outcomes.iter().filter(|&&is_ok| is_ok).count();
     assert!(answer_count >= 480, "{answer_count}");
     assert!(outcomes == list_outcomes("absent").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_at_three_times_its_capacity_refuses_the_excess_at_once_and_without_a_query() {
+    let transport =
+        SimulatedTransport::new(|request| respond_honestly(&SentRequest { time: START_TIME, ..request.clone() }));
+    let client = transport.create_client(ClientOptions {
+        max_concurrent_lookups: NonZeroUsize::new(4).unwrap(),
+        lookup_timeout: Duration::from_secs(10),
+        ..ClientOptions::default()
+    });
+    let run_lookup = |index| {
+        let client = client.clone();
+        tokio::spawn(async move {
+            sleep(QUERY_LATENCY / 12 * index).await;
+            let started_at = Instant::now();
+            client.get("key-1").await.map_err(|refusal| (refusal.reason, started_at.elapsed())).err()
+        })
+    };
+    let lookup_count = 12 * (Duration::from_secs(20).div_duration_f64(QUERY_LATENCY) as u32);
+    let refusals =
+        Vec::from_iter(join_all((0..lookup_count).map(run_lookup)).await.into_iter().flat_map(Result::unwrap));
+    let answer_count = lookup_count as usize - refusals.len();
+    assert!((lookup_count as usize / 3..lookup_count as usize / 2).contains(&answer_count), "{answer_count}");
+    assert_eq!(refusals.iter().find(|&refusal| *refusal != (RefusalReason::ClientOverloaded, Duration::ZERO)), None);
+    assert_eq!(transport.count_requests(QUERY_PATH), 5 * answer_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_may_wait_for_its_whole_timeout() {
+    let transport =
+        SimulatedTransport::new(|request| respond_honestly(&SentRequest { time: START_TIME, ..request.clone() }));
+    let client = transport.create_client(ClientOptions {
+        max_concurrent_lookups: NonZeroUsize::MIN,
+        lookup_timeout: 41 * QUERY_LATENCY,
+        ..ClientOptions::default()
+    });
+    for lookup_count in [5, 30] {
+        let results = join_all((0..lookup_count).map(|_| client.fetch_row("key-1", 0))).await;
+        assert!(results.iter().all(Result::is_ok));
+    }
 }
 
 #[tokio::test(start_paused = true)]
