@@ -77,3 +77,16 @@ If that read takes over 2 s, its status has been sent, and the old editor report
 
 Every row changes, and the keyword is inside the compressed content, so each record is compressed again, as in an import. The search index
 is skipped unless a record becomes or stops being HTML. A quiet host was not measured.
+
+## A declaration belongs to one value (release 0.4.1)
+
+The rule above, that a declaration stays unless the undone edit changed that field too, put `> 39 °C` under Markdown whenever a format was repaired after its import (F1045).
+
+| Option | Result |
+|---|---|
+| Keep a later declaration only in the fields that the former value left undeclared | Not built. An undeclared plain value that a release converted cannot be told from undeclared Markdown, so the sign would still be lost. |
+| Keep a declaration only for the value that it was made for | Chosen. The model's set of valid formats became one format, and a restored record is always valid, which removes most of F1056. |
+
+The price: a value from before the upgrade step returns undeclared, and shows its markup until `tpir declare` runs again. That changes no meaning.
+
+Editors of 0.3.1 are now recognised by their headers, so their imports get the lookup that was too slow for every feed (`bugs/F1047-old-editor-restores-wrong-format.md`).

@@ -106,6 +106,9 @@ fn import_file(file: &TableFile, arguments: &Arguments) -> Result<ExitCode> {
         let existing_count = plan.counts.count_existing_records();
         let scope = arguments.scope.to_scope()?;
         arguments.corrections.preserve_corrections(&client, file, &scope, &mut plan, &mut details).await?;
+        let skipped_keys = plan.skip_oversized_edits(&client, file).await?;
+        details.text.extend(skipped_keys.iter().map(|key| format!("skip {key:?}\n")));
+        details.report.insert("skipped_keys".into(), json!(skipped_keys));
         let deleted_count = plan.counts.deleted;
         ensure!(
             100 * deleted_count <= arguments.max_delete_percent * existing_count,
@@ -150,8 +153,19 @@ fn import_file(file: &TableFile, arguments: &Arguments) -> Result<ExitCode> {
                 .await
                 .context("every record is written, but searches miss some until the next relayout")?;
         }
-        print_summary(arguments, details, counts, version)
+        print_summary(arguments, details, counts, version)?;
+        check_skipped_keys(&skipped_keys)
     })
+}
+
+/// `keys` are those of the records that an import or a revert has left unchanged because of their keywords.
+pub fn check_skipped_keys(keys: &[String]) -> Result<()> {
+    let Some(key) = keys.first() else { return Ok(()) };
+    bail!(Refusal(format!(
+        "{} records, such as {key:?}, stay as they are, because their keywords would leave no room for their value format \
+         and language. Shorten the keywords or remove the declaration, and run the command again",
+        keys.len()
+    )))
 }
 
 pub fn describe_stop(progress: &ProgressBar, edit_count: u64, import_id: &str) -> String {

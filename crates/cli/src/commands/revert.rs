@@ -8,8 +8,8 @@ use tpir_protocol::history::{
     EditNote, REVERT_PREFIX, RevertReply, RevertRequest, insert_run_number, split_run_number,
 };
 
-use super::import::WRITE_TIMEOUT;
 use super::import::indexing::{WrittenRecords, index_deferred_titles};
+use super::import::{WRITE_TIMEOUT, check_skipped_keys};
 use crate::editing::{EditorArguments, NoteArguments, Refusal, run_editor_task, start_progress};
 use crate::history_format::format_later_edits;
 
@@ -97,6 +97,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             total.out_of_scope += page.out_of_scope;
             total.later_edits.extend(page.later_edits);
             total.overtaken_keys.extend(page.overtaken_keys);
+            total.skipped_keys.extend(page.skipped_keys);
             request.cursor = page.next_cursor;
             if request.cursor.is_none() {
                 names.extend(disambiguate_ids(std::mem::take(&mut written_ids)));
@@ -136,13 +137,23 @@ fn disambiguate_ids(mut ids: Vec<String>) -> Vec<String> {
 }
 
 fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) -> Result<()> {
-    let RevertReply { version, reverted, unchanged, out_of_scope, mut later_edits, revert_id, overtaken_keys, .. } =
-        total;
+    let RevertReply {
+        version,
+        reverted,
+        unchanged,
+        out_of_scope,
+        mut later_edits,
+        revert_id,
+        overtaken_keys,
+        mut skipped_keys,
+        ..
+    } = total;
     let revert_id = Some(revert_id).filter(|id| !dry_run && !id.is_empty());
     if let Some(revert_id) = &revert_id {
         eprintln!("revert id {revert_id}");
     }
     later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    skipped_keys.sort_unstable();
     let prefix = if dry_run { "dry run against version" } else { "version" };
     let mut text = format!(
         "{}{prefix} {version}: {reverted} reverted, {unchanged} already as before, {} edited later and kept",
@@ -153,6 +164,7 @@ fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) ->
     let report = json!({
         "version": version, "dry_run": dry_run, "reverted": reverted, "unchanged": unchanged,
         "out_of_scope": out_of_scope, "later_edits": later_edits, "revert_id": revert_id,
+        "skipped_keys": skipped_keys,
     });
     editor.print_result(report, text)?;
     if let Some(key) = overtaken_keys.iter().min() {
@@ -162,7 +174,7 @@ fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) ->
             overtaken_keys.len()
         )));
     }
-    Ok(())
+    check_skipped_keys(&skipped_keys)
 }
 
 #[cfg(test)]

@@ -12,9 +12,9 @@ use tpir_transport::{HttpClient, NetError, TlsClientConfig};
 
 use crate::fixture::Fixture;
 
-const EDITOR: &str = "--config editor.toml";
+pub const EDITOR: &str = "--config editor.toml";
 
-fn start_fixture() -> Fixture {
+pub fn start_fixture() -> Fixture {
     let fixture = Fixture::new();
     fixture
         .write_file("table.csv", "key,title,value\nen/dose,Dose,> 8 tablets\nen/cold,Cold,Rest\nes/dosis,Dosis,Ocho\n");
@@ -25,7 +25,7 @@ fn start_fixture() -> Fixture {
 
 /// Runs the editing `command`, and asserts the value, the format and the language that a reader of `key` then gets.
 #[track_caller]
-fn assert_result(fixture: &Fixture, command: &str, key: &str, expected: Value) -> Value {
+pub fn assert_result(fixture: &Fixture, command: &str, key: &str, expected: Value) -> Value {
     let report =
         fixture.run_json_command(&format!("{command} {}", if command.contains("--config") { "" } else { EDITOR }));
     let version = report["version"].as_u64().unwrap();
@@ -87,7 +87,8 @@ fn declaring_a_prefix_is_no_correction_and_hinders_no_revert_or_restore() {
 
     let report = fixture.run_json_command("import feed.csv --config cms.toml");
     assert_eq!((&report["unchanged"], &report["confirmed_edits"]), (&json!(2), &json!([])));
-    assert_result(&fixture, "revert typo", "en/dose", json!(["> 8 tablets", "markdown", "en"]));
+    assert_result(&fixture, "revert typo", "en/dose", json!(["> 8 tablets", null, null]));
+    assert_result(&fixture, declare, "en/dose", json!(["> 8 tablets", "markdown", "en"]));
     fixture.write_file("feed.csv", "key,title,value\nen/dose,Dose,<b>6</b>\n");
     assert_result(
         &fixture,
@@ -225,11 +226,9 @@ fn an_undo_by_an_editor_without_declarations_brings_back_the_format_of_the_value
     let fixture = start_fixture();
     let config = tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap();
     let (client, runtime) = (ApiClient::new(&config).unwrap(), tokio::runtime::Runtime::new().unwrap());
-    for (command, language) in [
-        ("put en/dose --value **80** --value-format markdown --language fr", "ar"),
-        ("delete en/dose", "ar"),
-        ("put en/dose --value 80", "en"),
-    ] {
+    for command in
+        ["put en/dose --value **80** --value-format markdown --language fr", "delete en/dose", "put en/dose --value 80"]
+    {
         fixture.run_command(&format!("put en/dose --value >38 --value-format text --language ar {EDITOR}"));
         fixture.run_command(&format!("{command} {EDITOR}"));
         fixture.run_command(&format!("declare --language en --overwrite {EDITOR}"));
@@ -237,7 +236,7 @@ fn an_undo_by_an_editor_without_declarations_brings_back_the_format_of_the_value
         let hints = HintChanges { keywords: Some(Vec::new()), rank: Some(0) };
         let operations = vec![Operation::put("en/dose", Some("Dose".into()), b">38".to_vec()).with_hints(hints)];
         runtime.block_on(client.apply_edits(&EditRequest { operations }, None)).unwrap();
-        assert_result(&fixture, "export backup.csv", "en/dose", json!([">38", "text", language]));
+        assert_result(&fixture, "export backup.csv", "en/dose", json!([">38", "text", "ar"]));
     }
 }
 

@@ -125,7 +125,7 @@ impl KeyModel {
         let formats = [old_format, self.get_format()];
         let parent_version = self.list_standing_edits().last().map(|edit| edit.version);
         self.log.push(Edit { before: self.get_record(), after, formats, parent_version, ..origin.clone() });
-        self.record_state(origin.import_id.is_none());
+        self.record_state(Some(self.log.len() - 1));
     }
 
     fn get_format(&self) -> &'static str {

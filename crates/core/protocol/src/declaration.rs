@@ -80,13 +80,6 @@ impl DeclarationChanges {
         Self { format: self.format.and(format), language: self.language.and(language) }
     }
 
-    pub fn without_fields_of(self, other: Self) -> Self {
-        Self {
-            format: self.format.filter(|_| other.format.is_none()),
-            language: self.language.filter(|_| other.language.is_none()),
-        }
-    }
-
     /// Takes the fields that `self` does not set from `defaults`.
     pub fn with_defaults(self, defaults: Self) -> Self {
         Self { format: self.format.or(defaults.format), language: self.language.or(defaults.language) }

@@ -338,6 +338,9 @@ pub struct RevertReply {
     /// The keys of `later_edits` whose edits overtook every attempt. Their history lacks the revert until it is repeated.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub overtaken_keys: Vec<String>,
+    /// The keys of `later_edits` whose former keywords leave no room for a later declaration of their value.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_keys: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

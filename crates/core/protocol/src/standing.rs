@@ -35,6 +35,8 @@ struct StandingRevert {
     /// The editor and the import id of the first edit that it selects, unless it reverts an editor. `id` may also match
     /// another editor's import that has expired, or both `revert:ID@EDITOR` and that editor's `revert:ID`.
     target_import: Option<(Option<String>, Option<String>)>,
+    /// Whether it selects one of the edits so far.
+    has_target: bool,
 }
 
 /// Finds the record that a key has without its reverted edits and the selected ones. Takes its edits, newest first.
@@ -73,13 +75,19 @@ impl<H: Copy + Eq> RevertTracker<H> {
     /// `hashes` are those of the record before and after the edit.
     pub fn add_edit(&mut self, origin: &EditOrigin, hashes: [H; 2]) -> EditStatus {
         let status = if let Some(index) = self.find_oldest_revert(origin) {
+            self.reverts.iter_mut().for_each(|revert| revert.has_target |= revert.selects_edit(origin));
             let revert = &mut self.reverts[index];
             if parse_editor_revert_id(&revert.id).is_none() {
                 revert.target_import = Some((origin.editor.clone(), origin.import_id.clone()));
             }
             EditStatus::Reverted
         } else if let Some(id) = origin.import_id.as_ref().filter(|_| origin.is_revert()) {
-            self.reverts.push(StandingRevert { id: id.clone(), editor: origin.editor.clone(), target_import: None });
+            self.reverts.push(StandingRevert {
+                id: id.clone(),
+                editor: origin.editor.clone(),
+                target_import: None,
+                has_target: false,
+            });
             self.open_results.push(hashes[1]);
             EditStatus::Revert
         } else if is_marker(origin, hashes) && self.has_open_revert() {
@@ -167,6 +175,11 @@ impl<H: Copy + Default + Eq> Rollback<H> {
     /// Returns whether the next older edit, if it has `origin`, is reverted and not yet accounted for.
     pub fn must_undo_edit(&self, origin: &EditOrigin) -> bool {
         self.tracker.find_oldest_revert(origin).is_some_and(|index| self.revert_index.is_none_or(|other| index < other))
+    }
+
+    /// Returns whether a revert that is not yet accounted for selects only older edits than those so far.
+    pub fn must_undo_unknown_edit(&self) -> bool {
+        self.tracker.reverts.iter().take(self.revert_index.unwrap_or(usize::MAX)).any(|revert| !revert.has_target)
     }
 
     /// Returns whether an older edit may change the record, although it is not selected.

@@ -9,6 +9,7 @@ mod equivalence;
 mod former_values;
 mod generated;
 mod key_history;
+mod keyword_limit;
 mod plan;
 mod reservation;
 mod restore;

@@ -7,69 +7,57 @@ const FORMATS: [&str; 4] = ["none", "text", "markdown", "html"];
 
 #[derive(Debug)]
 pub(super) struct RecordState {
-    value: Option<String>,
+    record: Record,
     format: &'static str,
-    is_single_edit: bool,
+    /// The index in the log of the edit that wrote this state. `None` for a revert.
+    edit_index: Option<usize>,
 }
 
 impl Edit {
     fn changes_format(&self) -> bool {
         self.formats[0] != self.formats[1]
     }
-
-    /// An addition or a deletion counts, since its revert removes or brings back whatever was declared meanwhile.
-    fn replaces_content_and_format(&self) -> bool {
-        self.before.is_some() != self.after.is_some() || (self.before != self.after && self.changes_format())
-    }
 }
 
 impl KeyModel {
-    pub(super) fn record_state(&mut self, is_single_edit: bool) {
-        let value = get_field(&self.get_record(), 0).cloned();
-        self.states.push(RecordState { value, format: self.get_format(), is_single_edit });
+    pub(super) fn record_state(&mut self, edit_index: Option<usize>) {
+        let record = self.get_record();
+        self.states.push(RecordState { record, format: self.get_format(), edit_index });
     }
 
-    /// Returns the format that the value of `row` had until it was replaced together with its format, if the row
-    /// would otherwise inherit one.
+    /// Returns the format that the value of `row` had until it was last replaced, without the reverted declarations, if
+    /// the row would otherwise inherit one.
     pub(super) fn find_former_format(&self, row: &Record) -> Option<&'static str> {
-        let index = self.states.iter().rposition(|state| state.value.as_ref() == get_field(row, 0))?;
-        let replaces_format = |pair: &&[RecordState]| {
-            pair[0].format != pair[1].format && (pair[0].value != pair[1].value || pair[1].is_single_edit)
-        };
-        self.states[index..]
-            .windows(2)
-            .find(replaces_format)
-            .map(|pair| pair[0].format)
-            .filter(|_| self.get_format() != "none")
+        let index = self.states.iter().rposition(|state| get_field(&state.record, 0) == get_field(row, 0))?;
+        if self.get_format() == "none" || index + 1 == self.states.len() {
+            return None;
+        }
+        let mut format = self.states[index].format;
+        let pairs = self.states[..=index].windows(2).rev().take_while(|pair| pair[0].record == pair[1].record);
+        for edit in pairs.filter_map(|pair| Some(&self.log[pair[1].edit_index?])).filter(|edit| edit.changes_format()) {
+            if self.list_reverts(edit).is_empty() {
+                return Some(edit.formats[1]);
+            }
+            format = edit.formats[0];
+        }
+        Some(format)
     }
 
-    /// Returns the formats that the record may have after the standing edits, or after a restore of `version`.
-    ///
-    /// There are several only if a declaration was made for a value that came or went with a format of its own.
-    fn list_valid_formats(&self, version: Option<u64>) -> BTreeSet<&'static str> {
-        let (mut formats, mut is_ambiguous, mut is_absent) = (BTreeSet::from(["none"]), false, true);
-        for edit in self.log.iter().filter(|edit| edit.target.is_none()) {
+    /// Returns the format of the record after the standing edits, or after a restore of `version`. A declaration counts
+    /// only for the value that it was made for.
+    fn compute_format(&self, version: Option<u64>) -> &'static str {
+        let (mut value, mut format) = (None, "none");
+        for edit in self.log.iter().filter(|edit| edit.target.is_none() && self.list_reverts(edit).is_empty()) {
             let is_later = version.is_some_and(|version| edit.version > version);
-            let is_undone = is_later && edit.import_id.is_some() && !edit.is_declaration;
-            let was_reverted =
-                self.log.iter().any(|newer| newer.target.iter().any(|target| edit.is_selected_by(target)));
-            if is_undone || !self.list_reverts(edit).is_empty() {
-                is_ambiguous |= edit.replaces_content_and_format();
-            } else if edit.is_confirmation() {
-                if edit.changes_format() {
-                    formats.retain(|_| is_ambiguous);
-                    formats.insert(edit.formats[1]);
-                }
-            } else if std::mem::replace(&mut is_absent, edit.after.is_none())
-                || !is_later
-                || edit.changes_format()
-                || (edit.before.is_some() && edit.changes_field(0))
-            {
-                formats = BTreeSet::from([edit.formats[1]]);
-                is_ambiguous = was_reverted;
+            let writes_value = !edit.is_confirmation() && (!is_later || value.is_none() || edit.changes_field(0));
+            if is_later && edit.import_id.is_some() && !edit.is_declaration {
+                continue;
+            }
+            if writes_value || (edit.changes_format() && value == get_field(&edit.after, 0)) {
+                (value, format) = (get_field(&edit.after, 0), edit.formats[1]);
             }
         }
-        formats
+        format
     }
 }
 
@@ -97,12 +85,10 @@ impl Run<'_> {
     pub(super) fn check_reverted_formats(&mut self) {
         for (key, format) in self.read_formats() {
             let model = self.keys.get_mut(&key).unwrap();
-            let valid_formats =
-                if model.get_record().is_some() { model.list_valid_formats(None) } else { ["none"].into() };
-            assert!(valid_formats.contains(format), "{key} is {format}; expected {valid_formats:?}: {model:?}");
+            assert_eq!(format, model.compute_format(None), "{key}: {model:?}");
             self.outcomes.extend((format != model.get_format()).then_some("revert format"));
             model.format = Some(format);
-            model.record_state(false);
+            model.record_state(None);
         }
     }
 
@@ -112,8 +98,11 @@ impl Run<'_> {
         for (key, &format) in &formats {
             let model = &self.keys[key];
             let is_present = model.restore_record(version).is_some();
-            let valid_formats = if is_present { model.list_valid_formats(Some(version)) } else { ["none"].into() };
-            assert!(valid_formats.contains(format), "{key} is {format}; expected {valid_formats:?}: {model:?}");
+            assert_eq!(
+                format,
+                if is_present { model.compute_format(Some(version)) } else { "none" },
+                "{key}: {model:?}"
+            );
             self.outcomes.extend((format != model.get_format()).then_some("restore format"));
         }
         formats

@@ -13,6 +13,7 @@ use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
 use tpir_table::{Declaration, SearchHints, ValueFormat};
 
+use super::keyword_limit::is_near_keyword_limit;
 use crate::links::is_markup;
 use crate::markup::{UndeclaredMarkup, find_markup};
 use crate::table_file::TableRow;
@@ -75,6 +76,8 @@ pub struct ImportPlan {
     pub(super) titled_key: Option<String>,
     /// The keys of `deletions` whose records are declared as Markdown.
     pub(super) deleted_markdown_keys: HashSet<String>,
+    /// The keys whose row or record satisfies [`is_near_keyword_limit`].
+    pub(super) long_keyword_keys: HashSet<Box<str>>,
 }
 
 /// A row that changes its record's value, and omits a format or a language that the record declares.
@@ -183,9 +186,14 @@ impl ImportPlan {
         let (mut unchanged_rows, mut same_content_count) = (Vec::new(), 0);
         let (mut undeclared_markup, mut inheriting_rows) = (UndeclaredMarkup::default(), HashMap::new());
         let (mut titled_key, mut deleted_markdown_keys) = (None, HashSet::new());
+        let has_long_keywords =
+            |record: &ScannedRecord| record.hint_changes.keywords.as_deref().is_some_and(is_near_keyword_limit);
+        let long_keyword_rows = records.iter().filter(|(_, record)| has_long_keywords(record));
+        let mut long_keyword_keys = HashSet::from_iter(long_keyword_rows.map(|(key, _)| key.clone()));
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             titled_key = titled_key.or_else(|| has_title(&entry).then(|| entry.key.clone()));
+            long_keyword_keys.extend(is_near_keyword_limit(&entry.keywords).then(|| entry.key.as_str().into()));
             match records.remove_entry(entry.key.as_str()) {
                 Some((key, record)) => {
                     undeclared_markup.add_value(&key, record.markup.filter(|_| entry.declaration.format.is_none()));
@@ -263,6 +271,7 @@ impl ImportPlan {
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
             titled_key,
             deleted_markdown_keys,
+            long_keyword_keys,
         })
     }
 

@@ -106,6 +106,8 @@ impl ImportPlan {
     ) -> Result<VersionComparison> {
         let list_rows = || self.list_edits().chain(&self.unchanged_rows);
         let kept_keys = HashSet::<&str>::from_iter(preserved.kept.iter().map(|edit| &*edit.key));
+        let expired_edits = preserved.kept.iter().chain(&preserved.repeated).filter(|edit| edit.origin.is_none());
+        let expired_keys = HashSet::<&str>::from_iter(expired_edits.map(|edit| &*edit.key));
         let keys = Vec::from_iter(list_rows().map(|edit| &*edit.key).chain(kept_keys.iter().copied()));
         let mut unchecked_edits = HashMap::<_, _>::from_iter(list_rows().map(|edit| (&*edit.key, edit)));
         preserved.repeated.iter().for_each(|edit| _ = unchecked_edits.remove(&*edit.key));
@@ -126,6 +128,10 @@ impl ImportPlan {
                     }
                 }
                 let Some(RestoredDeclaration { current, restored }) = record.declarations else { continue };
+                // Such a record keeps its value, or gets that of a single edit, and not the exported one.
+                if expired_keys.contains(&*record.key) {
+                    continue;
+                }
                 if !kept_keys.contains(&*record.key) {
                     declarations.insert(record.key, (restored, has_current_content && current == restored));
                 } else if current != restored {

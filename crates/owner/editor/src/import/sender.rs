@@ -31,20 +31,29 @@ struct Part<'a> {
     /// No key of `edits` was corrected between the comparison and this version.
     checked_version: u64,
     retry_count: usize,
+    /// Whether other parts were sent since `checked_version`.
+    has_waited: bool,
 }
 
 impl BatchSender<'_> {
-    /// Sends `batch`, in halves if the publisher finds that it rewrites too much. Returns a version that contains it,
+    /// Sends `batch`, in halves if it rewrites too much or concurrent edits overtake it. Returns a version that contains it,
     /// and the corrections whose records it has left alone.
     pub async fn send_batch(
         &self,
         batch: &[PendingEdit],
         report_progress: impl Fn(u64),
     ) -> Result<(u64, Vec<LaterEdit>)> {
-        let mut parts =
-            vec![Part { edits: batch.iter().collect(), checked_version: self.base_version, retry_count: 0 }];
+        let mut parts = vec![Part {
+            edits: batch.iter().collect(),
+            checked_version: self.base_version,
+            retry_count: 0,
+            has_waited: false,
+        }];
         let (mut version, mut corrections) = (0, Vec::new());
         while let Some(mut part) = parts.pop() {
+            if std::mem::take(&mut part.has_waited) && !part.edits.is_empty() {
+                corrections.extend(self.remove_corrected_edits(&mut part).await?);
+            }
             if part.edits.is_empty() {
                 version = version.max(part.checked_version);
                 continue;
@@ -65,6 +74,12 @@ impl BatchSender<'_> {
                         && part.retry_count < MAX_RETRY_COUNT =>
                 {
                     corrections.extend(self.remove_corrected_edits(&mut part).await?);
+                    part.retry_count += 1;
+                    // The first attempt also fails for the edits since the comparison. A later one fails only for those
+                    // during its planning, which a smaller request meets less often.
+                    if part.retry_count > 1 && part.edits.len() > 1 {
+                        parts.push(Part { edits: split_off_second_half(&mut part.edits), has_waited: true, ..part });
+                    }
                     parts.push(part);
                 }
                 Err(error) => return Err(name_rejected_key(error, &part.edits)),
@@ -93,7 +108,6 @@ impl BatchSender<'_> {
         }
         let corrected_keys = HashSet::<&str>::from_iter(corrections.iter().map(|edit| &*edit.key));
         part.edits.retain(|edit| !corrected_keys.contains(&*edit.key));
-        part.retry_count += 1;
         Ok(corrections)
     }
 

@@ -18,9 +18,9 @@ use tpir_store::View;
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
-use super::declarations::check_declarations;
+use super::declarations::{check_declarations, is_editor_without_declarations, restore_former_declarations};
 use super::error::ApiResult;
-use super::history::{check_past_edits, restore_former_declaration};
+use super::history::check_past_edits;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::bulk_pool::run_in_bulk_pool;
@@ -111,7 +111,8 @@ fn convert_credential(request: CredentialRequest) -> Result<Request, ErrorReply>
     validate_name(name).map_err(create_invalid_error)?;
     let actions = match request {
         CredentialRequest::Issue { expiry_unix_time_ms: Some(expiry), .. } if expiry <= get_unix_time_ms() => {
-            return Err(create_invalid_error(format!("expiry_unix_time_ms is {expiry}, which is in the past")));
+            let message = format!("expiry_unix_time_ms is {expiry}, which is in the past");
+            return Ok(Request::from_rejection(create_invalid_error(message)));
         }
         CredentialRequest::Issue { name, token_hash, key_prefixes: scope, expiry_unix_time_ms } => {
             let record = Credential { name, token_hash }.to_record(&Grant { scope, expiry_unix_time_ms });
@@ -161,6 +162,9 @@ pub async fn compress_request<P: Send + 'static>(
 }
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.
+///
+/// An earlier attempt may have been applied, so an error that depends on more than the request belongs in
+/// [`Request::rejection`].
 pub async fn submit_change<T: DeserializeOwned + 'static>(
     caller: Caller,
     request: HttpRequest,
@@ -170,6 +174,7 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     let import_id = parse_import_id(request.headers())?;
     let allow_history_expiry = parse_boolean_header(request.headers(), ALLOW_HISTORY_EXPIRY_HEADER)?;
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
+    let is_old_editor = is_editor_without_declarations(request.headers());
     let (body, permit) = caller.read_body(request.into_body()).await?;
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
@@ -179,30 +184,42 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     // The task outlives a cancelled request.
     let (request, permit) = run_blocking(move || Ok((parse_request(), permit))).await?;
     let mut request = request?;
-    restore_former_declaration(&caller, &mut request).await?;
-    let (request, _permit) = compress_request(&caller, request, permit).await?;
-    check_declarations(&caller, &request).await?;
+    restore_former_declarations(&caller, &mut request, is_old_editor).await?;
+    let (mut request, _permit) = compress_request(&caller, request, permit).await?;
+    let rejection = check_declarations(&caller, &request).await?;
+    request.rejection = request.rejection.or(rejection);
     let request = check_past_edits(&caller, request).await?;
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))
 }
 
 /// Queues `request` at once. The future returns its version once that is acknowledged, and the operations that a revert
 /// skipped. `edits.timeout_ms` starts when the future is first polled.
+///
+/// A timeout discards the planning of a bulk request, unless a retry with its idempotency key takes that over. Without a
+/// key, the timeout therefore restarts while the request is undecided and the leader can acknowledge edits.
 pub fn submit_request(
     caller: &Caller,
     request: Request,
 ) -> impl Future<Output = Result<(u64, Vec<usize>), ErrorReply>> {
     let (replica, started_at) = (&caller.state.replica, Instant::now());
     let open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
-    let decision = caller.session.queue.push_back(request);
-    let acknowledgment = async {
-        let _open_request = open_request;
-        let outcome = decision.await.ok()?;
-        caller.wait_for_receipts(outcome.version).await;
-        Some(outcome)
-    };
+    let restarts_timeout = request.record.is_none() && request.get_class() == RequestClass::Bulk;
+    let mut decision = caller.session.queue.push_back(request);
     async move {
-        let outcome = caller.wait_for_acknowledgment(acknowledgment).await?;
+        let (_open_request, mut is_decided) = (open_request, false);
+        let outcome = loop {
+            let acknowledgment = async {
+                let outcome = (&mut decision).await;
+                is_decided = true;
+                caller.wait_for_receipts(outcome.as_ref().ok()?.version).await;
+                outcome.ok()
+            };
+            let result = caller.wait_for_acknowledgment(acknowledgment).await;
+            let can_proceed = || !caller.session.end_token.is_cancelled() && replica.get_status().has_receipt_quorum();
+            if is_decided || !restarts_timeout || !can_proceed() {
+                break result?;
+            }
+        };
         let skipped_indices = outcome.result?;
         replica.metrics.ack_seconds.observe(started_at.elapsed().as_secs_f64());
         Ok((outcome.version, skipped_indices))

@@ -5,10 +5,8 @@ use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
-use tpir_protocol::declaration::{
-    DeclarationChanges, FormerDeclarationsReply, FormerDeclarationsRequest, RESTORES_DECLARATIONS_HEADER,
-};
-use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT, compute_value_hash};
+use tpir_protocol::declaration::{FormerDeclarationsReply, FormerDeclarationsRequest, RESTORES_DECLARATIONS_HEADER};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT};
 use tpir_protocol::history::{
     ActivityReply, ActivityRequest, EditOrigin, HistoryReply, HistoryRequest, ImportList, LaterEdit, LaterEditsRequest,
 };
@@ -26,7 +24,7 @@ use super::validation::parse_json;
 use crate::credentials::check_key_scope;
 use crate::history::{HistoryReader, truncate_later_edits};
 use crate::rejection::{convert_table_error, create_invalid_error, create_unavailable_error};
-use crate::session::{Change, ConditionalEdit, EditAction, Request};
+use crate::session::{Change, ConditionalEdit, Request};
 
 pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<HistoryReply>> {
     let (body, _permit) = caller.read_body(body).await?;
@@ -114,26 +112,6 @@ pub async fn find_former_declarations(Extension(caller): Extension<Caller>, body
     reply_with_progress(progress.clone(), run_long_read(progress, read_reply)).await
 }
 
-/// A single put that states the whole record except for its declaration is how a program that knows no declarations
-/// undoes an edit, as `put --as-before` of release 0.3.1 does. It brings a former value back with its own.
-pub async fn restore_former_declaration(caller: &Caller, request: &mut Request) -> Result<(), ErrorReply> {
-    let (Change::Edits(edits), None) = (&mut request.change, &request.import_id) else { return Ok(()) };
-    let [ConditionalEdit { action: EditAction::Put(put), .. }] = &mut edits[..] else { return Ok(()) };
-    if !put.omits_only_declaration() {
-        return Ok(());
-    }
-    let value_hashes =
-        [(String::from_utf8_lossy(&put.record.key).into(), compute_value_hash(&put.record.value))].into();
-    let (view, _) = caller.read_newest_view().await?;
-    let history = open_history_at(caller, &view).await?;
-    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-    let declarations = run_blocking(move || history.find_former_declarations(&value_hashes, read_record)).await?;
-    if let Some(declaration) = declarations.into_values().next() {
-        *put = put.clone().with_declaration(DeclarationChanges::replace_with(declaration));
-    }
-    Ok(())
-}
-
 /// Like [`open_history`], for a request about the edits of `keys` after `after_version`.
 async fn open_history_of_keys(
     caller: &Caller,
@@ -178,7 +156,7 @@ pub async fn check_past_edits(caller: &Caller, mut request: Request) -> Result<R
     run_blocking(move || {
         if let Change::Edits(edits) = &mut request.change {
             let errors = history.check_conditions(&ConditionalEdit::list_unedited_conditions(edits), |_| None)?;
-            request.rejection = errors.map_or_else(Some, |errors| errors.into_iter().next());
+            request.rejection = request.rejection.or(errors.map_or_else(Some, |errors| errors.into_iter().next()));
             edits
                 .iter_mut()
                 .flat_map(|edit| &mut edit.if_unedited_since)
@@ -195,7 +173,7 @@ pub async fn open_history(caller: &Caller) -> Result<(HistoryReader, View, KeySc
     Ok((open_history_at(caller, &view).await?, view, scope))
 }
 
-async fn open_history_at(caller: &Caller, view: &View) -> Result<HistoryReader, ErrorReply> {
+pub async fn open_history_at(caller: &Caller, view: &View) -> Result<HistoryReader, ErrorReply> {
     let (history, view) = (caller.state.replica.table.history.clone(), view.clone());
     let reader = run_blocking(move || history.begin_synchronized_read(&view)).await?;
     reader.ok_or_else(|| create_unavailable_error("it is copying the history from another replica"))

@@ -113,6 +113,7 @@ async fn apply_page_with_retries(
         reply.unchanged += retry_reply.unchanged;
         reply.out_of_scope += retry_reply.out_of_scope;
         reply.later_edits.extend(retry_reply.later_edits);
+        reply.skipped_keys.extend(retry_reply.skipped_keys);
     }
     if skipped_keys.is_empty() {
         return Ok(reply);
@@ -169,6 +170,7 @@ async fn apply_page(
             }
         }
     }
+    reply.skipped_keys.retain(|key| !skipped_keys.contains(key));
     let listed_edits = reply.later_edits.extract_if(.., |edit| skipped_keys.contains(&edit.key));
     let listed_keys = HashSet::<_>::from_iter(listed_edits.map(|edit| edit.key));
     for key in &skipped_keys {

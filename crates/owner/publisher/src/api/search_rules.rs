@@ -39,7 +39,8 @@ pub async fn set_search_rules(
 
 fn convert_rules_without_pins(rules: SearchRules) -> Result<Request, ErrorReply> {
     if !rules.pins.is_empty() {
-        return Err(create_invalid_error("this table's pins need every publisher to be running and upgraded"));
+        let message = "this table's pins need every publisher to be running and upgraded";
+        return Ok(Request::from_rejection(create_invalid_error(message)));
     }
     convert_rules(rules)
 }

@@ -1,16 +1,17 @@
 //! The declaration that a record has after a revert or a restore. Blocks.
 //!
 //! Content hashes omit the declaration, so an import that changes nothing else is a marker to a [`Rollback`], and
-//! hinders no revert. Such a declaration stays when older edits are undone, unless one of them replaced both the
-//! content and that field: the former value then returns with its own format or language.
+//! hinders no revert. Such a declaration belongs to the value that it was made for. It stays when older edits of other
+//! fields are undone, but a former value returns with the format and the language that it had.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use anyhow::Result;
 use tpir_protocol::declaration::DeclarationChanges;
+use tpir_protocol::edit::{HexHash, compute_value_hash};
 use tpir_protocol::history::EditOrigin;
-use tpir_protocol::provenance::{FieldHashes, ImportName, RestoredDeclaration};
+use tpir_protocol::provenance::{ImportName, RestoredDeclaration};
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
 use tpir_table::{Declaration, Record};
 
@@ -19,13 +20,20 @@ use super::digest::{Digest, RecordHashes, ShortHash, hash_record};
 use super::reader::HistoryReader;
 use super::tables::ChunkId;
 
+/// A value and its declaration. The default stands for an absent record.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DeclaredValue {
+    pub value_hash: Option<HexHash>,
+    pub declaration: Declaration,
+}
+
 /// Accompanies the [`Rollback`] of a key's content, and takes the same edits, newest first.
 #[derive(Default)]
 pub(super) struct DeclarationRollback {
     /// Without the undone edits so far, and disregarding `kept`.
-    rolled_back: Declaration,
-    /// The fields that a standing declaration has set.
-    kept: DeclarationChanges,
+    rolled_back: DeclaredValue,
+    /// The fields that standing declarations have set, by the hash of the value that they were made for.
+    kept: HashMap<Option<HexHash>, DeclarationChanges>,
     /// Of the record before the edits so far.
     previous: Declaration,
     is_finished: bool,
@@ -44,54 +52,70 @@ struct KeyRestore {
     current: Declaration,
     content: Rollback<ShortHash>,
     declaration: DeclarationRollback,
-    /// The fields that belong to a single edit, which the restore repeats.
-    repeated: DeclarationChanges,
+    /// That of the value which the restore repeats from a single edit.
+    repeated: Option<Declaration>,
     /// That of the oldest single edit so far. Repeated on an absent record, it brings its whole record.
-    carried: DeclarationChanges,
+    carried: Option<Declaration>,
     /// The record before the edits so far.
     record: RecordHashes,
 }
 
+impl DeclaredValue {
+    pub fn new(record: Option<&Record>) -> Self {
+        record.map_or_else(Self::default, |record| Self {
+            value_hash: Some(compute_value_hash(&record.value)),
+            declaration: record.declaration,
+        })
+    }
+}
+
 impl DeclarationRollback {
-    pub fn new(current: Declaration) -> Self {
-        Self { rolled_back: current, previous: current, ..Self::default() }
+    pub fn new(current: DeclaredValue) -> Self {
+        Self { rolled_back: current, previous: current.declaration, ..Self::default() }
     }
 
     /// Returns the declaration found so far.
     pub fn get_result(&self) -> Declaration {
-        self.kept.apply_to(self.rolled_back)
+        let kept = self.kept.get(&self.rolled_back.value_hash).copied().unwrap_or_default();
+        kept.apply_to(self.rolled_back.declaration)
     }
 
-    /// `before` is the declaration that the edit replaced. Returns the changes that would undo the edit.
-    pub fn add_edit(&mut self, origin: &EditOrigin, before: Declaration, effect: EditEffect) -> DeclarationChanges {
-        let undoing = DeclarationChanges::from_difference(std::mem::replace(&mut self.previous, before), before);
+    /// `before` is what the edit replaced. Returns the changes that would undo the edit.
+    pub fn add_edit(&mut self, origin: &EditOrigin, before: DeclaredValue, effect: EditEffect) -> DeclarationChanges {
+        let written = std::mem::replace(&mut self.previous, before.declaration);
+        let undoing = DeclarationChanges::from_difference(written, before.declaration);
         match effect.step {
             _ if self.is_finished => {}
             RollbackStep::StopAtEdit | RollbackStep::StopAtGap => self.is_finished = true,
-            RollbackStep::Undo => {
-                if effect.changes_content {
-                    self.kept = self.kept.without_fields_of(undoing);
+            RollbackStep::Undo => self.rolled_back = before,
+            RollbackStep::Skip if effect.is_undone => {
+                if before.value_hash == self.rolled_back.value_hash {
+                    self.rolled_back.declaration = undoing.apply_to(self.rolled_back.declaration);
                 }
-                self.rolled_back = before;
             }
-            RollbackStep::Skip if effect.is_undone => self.rolled_back = undoing.apply_to(self.rolled_back),
             RollbackStep::Skip if origin.is_revert() => {}
-            RollbackStep::Skip => self.kept = self.kept.with_defaults(undoing.with_content_of(self.rolled_back)),
+            RollbackStep::Skip => self.keep_changes(before.value_hash, undoing.with_content_of(written)),
         }
         undoing
+    }
+
+    /// Applies `changes` to the result if that has `value_hash`, in the fields that no newer edit has set.
+    fn keep_changes(&mut self, value_hash: Option<HexHash>, changes: DeclarationChanges) {
+        let kept = self.kept.entry(value_hash).or_default();
+        *kept = kept.with_defaults(changes);
     }
 }
 
 impl KeyRestore {
     fn new(current: Option<&Record>) -> Self {
-        let (record, current) = (hash_record(current), get_declaration(current));
+        let (record, current) = (hash_record(current), DeclaredValue::new(current));
         let declaration = DeclarationRollback::new(current);
-        let (repeated, carried) = Default::default();
-        Self { current, content: Rollback::new(record.0), declaration, repeated, carried, record }
+        let content = Rollback::new(record.0);
+        Self { current: current.declaration, content, declaration, repeated: None, carried: None, record }
     }
 
     /// `is_later` is whether the edit follows the restored version. Returns its import if the restore undoes the edit.
-    fn add_digest(&mut self, mut digest: Digest, before: Declaration, is_later: bool) -> Option<ImportName> {
+    fn add_digest(&mut self, mut digest: Digest, before: DeclaredValue, is_later: bool) -> Option<ImportName> {
         digest.resolve_against(&mut self.record);
         let Digest { edit, content_hashes } = &digest;
         let (origin, changes_content) = (&edit.origin, content_hashes[0] != content_hashes[1]);
@@ -99,18 +123,18 @@ impl KeyRestore {
         let is_selected = is_later && !origin.is_revert() && !edit.inherited_fields.contains_field(0);
         let is_undone = is_selected || self.content.tracker.list_reverts(origin).next().is_some();
         let (status, step) = self.content.add_edit(origin, *content_hashes, is_selected);
-        let result = self.declaration.get_result();
+        let (value_hash, result) = (self.declaration.rolled_back.value_hash, self.declaration.get_result());
         let undoing = self.declaration.add_edit(origin, before, EditEffect { step, changes_content, is_undone });
         if is_later && status == EditStatus::Standing && origin.import_id.is_none() {
-            // An addition leaves the fields that it omits to the record that the restore brings back.
-            let replaces_value =
-                edit.before != FieldHashes::default() && (edit.before.0[0] != edit.after.0[0] || !changes_content);
-            let fields = if replaces_value { DeclarationChanges::replace_with(result) } else { undoing };
-            if edit.after == FieldHashes::default() {
-                self.repeated = self.repeated.with_defaults(self.carried);
+            if value_hash.is_none() {
+                self.repeated = self.repeated.or(self.carried);
             }
-            self.repeated = self.repeated.with_defaults(fields.with_content_of(result));
-            self.carried = DeclarationChanges::replace_with(result);
+            if value_hash != before.value_hash || !changes_content {
+                self.repeated.get_or_insert(result);
+            } else {
+                self.declaration.keep_changes(value_hash, undoing.with_content_of(result));
+            }
+            self.carried = Some(result);
         }
         let is_overridden = is_selected && status == EditStatus::Standing && (changes_content || !undoing.is_empty());
         let EditOrigin { import_id, editor, .. } = digest.edit.origin;
@@ -123,12 +147,12 @@ impl KeyRestore {
 
     /// Returns whether the restore leaves a record, with another declaration than the key has now.
     fn changes_declaration(&self) -> bool {
-        (!self.was_absent() || !self.carried.is_empty()) && self.finish().restored != self.current
+        (!self.was_absent() || self.carried.is_some()) && self.finish().restored != self.current
     }
 
     fn finish(&self) -> RestoredDeclaration {
-        let repeated = if self.was_absent() { self.repeated.with_defaults(self.carried) } else { self.repeated };
-        RestoredDeclaration { current: self.current, restored: repeated.apply_to(self.declaration.get_result()) }
+        let repeated = self.repeated.or(self.carried.filter(|_| self.was_absent()));
+        RestoredDeclaration { current: self.current, restored: repeated.unwrap_or(self.declaration.get_result()) }
     }
 }
 
@@ -167,7 +191,7 @@ impl HistoryReader {
         let restores = keys.iter().map(|&key| Ok((key, KeyRestore::new(read_record(key)?.as_ref()))));
         let mut restores: HashMap<_, _> = restores.collect::<Result<_>>()?;
         let convert_entry = |(_, chunk_index): ChunkId, origin: &EditOrigin, entry: Entry| {
-            (Digest::new(origin.clone(), chunk_index, &entry), get_declaration(entry.previous.as_ref()), entry.key)
+            (Digest::new(origin.clone(), chunk_index, &entry), DeclaredValue::new(entry.previous.as_ref()), entry.key)
         };
         let (first_version, mut overridden_imports) = (after_version.saturating_add(1), BTreeSet::new());
         self.visit_converted_entries(keys, first_version..u64::MAX, convert_entry, |(digest, before, key)| {
@@ -184,8 +208,4 @@ impl HistoryReader {
         })?;
         Ok((restores, overridden_imports))
     }
-}
-
-pub(super) fn get_declaration(record: Option<&Record>) -> Declaration {
-    record.map(|record| record.declaration).unwrap_or_default()
 }

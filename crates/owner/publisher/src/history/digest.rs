@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
 use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, FieldMask, retain_needed_digests};
-use tpir_protocol::standing::{EditStatus, RevertTracker, is_marker};
+use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback, is_marker};
 use tpir_table::Record;
 
 use super::batch::Entry;
@@ -100,11 +100,29 @@ pub(super) fn compact_archived_digests(digests: &mut Vec<Digest>, current: Optio
     compact_digests(digests, current);
 }
 
-/// Returns the origin of the newest change among `digests` before `end_version`, if it wrote the record of `content_hash`.
-pub(super) fn find_source(digests: &[Digest], end_version: u64, content_hash: ShortHash) -> Option<&EditOrigin> {
-    let mut older_digests = digests.iter().filter(|digest| digest.get_origin().version < end_version);
-    let change = older_digests.find(|digest| !is_marker(digest.get_origin(), digest.content_hashes))?;
-    (change.content_hashes[1] == content_hash).then(|| change.get_origin())
+/// Returns whether the record of `rollback`, which has `content_hash`, may have its content or its declaration from an edit
+/// that `rollback` would undo, but that is only among the `digests` before `end_version`.
+pub(super) fn has_reverted_source<H: Copy + Default + Eq>(
+    digests: &[Digest],
+    end_version: u64,
+    content_hash: ShortHash,
+    rollback: &Rollback<H>,
+) -> bool {
+    let older_digests = digests.iter().filter(|digest| digest.get_origin().version < end_version);
+    for digest in older_digests {
+        let origin = digest.get_origin();
+        if digest.content_hashes[1] != content_hash {
+            return false;
+        }
+        if !is_marker(origin, digest.content_hashes) {
+            return rollback.must_undo_edit(origin);
+        }
+        // A digest does not show whether a marker changed the declaration, and it displaces its editor's older markers.
+        if !origin.is_revert() && (rollback.must_undo_edit(origin) || rollback.must_undo_unknown_edit()) {
+            return true;
+        }
+    }
+    false
 }
 
 pub(super) fn hash_record(record: Option<&Record>) -> RecordHashes {

@@ -1,52 +1,50 @@
 //! The declaration with which an edit brings back a key's former value. Blocks.
 //!
-//! A format or a language that came with a later value, or with a single edit of one, says nothing about the former
-//! value. One that an import set without changing the value, as `tpir declare` does, stays.
+//! It is the one that the value had when it was last replaced, without the declarations that are reverted.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
 
 use anyhow::Result;
-use tpir_protocol::declaration::DeclarationChanges;
-use tpir_protocol::edit::{HexHash, compute_value_hash};
+use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
+use tpir_protocol::standing::{RevertTracker, RollbackStep, is_marker};
 use tpir_table::{Declaration, Record};
 
 use super::batch::Entry;
-use super::declaration::get_declaration;
+use super::declaration::{DeclarationRollback, DeclaredValue, EditEffect};
 use super::reader::HistoryReader;
 
-#[derive(Clone, Copy)]
-struct RecordState {
-    /// `None` for an absent record.
-    value_hash: Option<HexHash>,
-    declaration: Declaration,
-}
-
-/// Takes the edits of one key, newest first, until one has replaced the former value.
+/// Takes the edits of one key, newest first, until one has written the former value.
 struct ValueSearch {
+    value_hash: HexHash,
     current: Declaration,
-    /// The record before the edits so far.
-    previous: RecordState,
-    result: Declaration,
-}
-
-impl RecordState {
-    fn new(record: Option<&Record>) -> Self {
-        Self {
-            value_hash: record.map(|record| compute_value_hash(&record.value)),
-            declaration: get_declaration(record),
-        }
-    }
+    tracker: RevertTracker<Option<HexHash>>,
+    /// Present from the edit that last replaced the former value.
+    rollback: Option<DeclarationRollback>,
 }
 
 impl ValueSearch {
-    fn add_edit(&mut self, before: RecordState, is_single_edit: bool) {
-        let after = std::mem::replace(&mut self.previous, before);
-        if is_single_edit || before.value_hash != after.value_hash {
-            self.result =
-                DeclarationChanges::from_difference(after.declaration, before.declaration).apply_to(self.result);
+    /// `hashes` are the content hashes before and after the edit. Returns whether an older edit may change the result.
+    fn add_edit(&mut self, origin: &EditOrigin, before: DeclaredValue, hashes: [Option<HexHash>; 2]) -> bool {
+        let is_undone = self.tracker.list_reverts(origin).next().is_some();
+        self.tracker.add_edit(origin, hashes);
+        match &mut self.rollback {
+            Some(rollback) if is_marker(origin, hashes) => {
+                let effect = EditEffect { step: RollbackStep::Skip, changes_content: false, is_undone };
+                rollback.add_edit(origin, before, effect);
+            }
+            Some(_) => return false,
+            None if before.value_hash == Some(self.value_hash) => {
+                self.rollback = Some(DeclarationRollback::new(before))
+            }
+            None => {}
         }
+        true
+    }
+
+    fn finish(self) -> Option<Declaration> {
+        Some(self.rollback?.get_result()).filter(|&result| result != self.current)
     }
 }
 
@@ -57,31 +55,37 @@ impl HistoryReader {
         value_hashes: &BTreeMap<String, HexHash>,
         read_record: impl Fn(&str) -> Result<Option<Record>>,
     ) -> Result<BTreeMap<String, Declaration>> {
-        let (mut searches, mut declarations) = (HashMap::new(), BTreeMap::new());
+        let (mut searches, mut finished_searches) = (HashMap::new(), Vec::new());
         for (key, &value_hash) in value_hashes {
             self.progress.record_step()?;
-            let state = RecordState::new(read_record(key)?.as_ref());
-            if state.value_hash != Some(value_hash) {
-                searches.insert(
-                    &**key,
-                    ValueSearch { current: state.declaration, previous: state, result: state.declaration },
-                );
+            let current = DeclaredValue::new(read_record(key)?.as_ref());
+            if current.value_hash != Some(value_hash) {
+                let (current, tracker) = (current.declaration, RevertTracker::default());
+                searches.insert(&**key, ValueSearch { value_hash, current, tracker, rollback: None });
             }
         }
         let keys = Vec::from_iter(searches.keys().copied());
-        let convert_entry = |_, origin: &EditOrigin, entry: Entry| {
-            (RecordState::new(entry.previous.as_ref()), origin.import_id.is_none(), entry.key)
+        let convert_entry = |_, origin: &EditOrigin, Entry { key, previous, content_hash, .. }: Entry| {
+            let hashes = [previous.as_ref().map(compute_record_hash), content_hash];
+            (origin.clone(), DeclaredValue::new(previous.as_ref()), hashes, key)
         };
-        self.visit_converted_entries(&keys, 0..u64::MAX, convert_entry, |(before, is_single_edit, key)| {
-            if let Some(search) = searches.get_mut(&*key) {
-                search.add_edit(before, is_single_edit);
-                if before.value_hash == Some(value_hashes[&key]) {
-                    let search = searches.remove(&*key).filter(|search| search.result != search.current);
-                    declarations.extend(search.map(|search| (key, search.result)));
-                }
+        self.visit_converted_entries(&keys, 0..u64::MAX, convert_entry, |(origin, before, hashes, key)| {
+            if searches.get_mut(&*key).is_some_and(|search| !search.add_edit(&origin, before, hashes)) {
+                finished_searches.extend(searches.remove_entry(&*key));
             }
             if searches.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        Ok(declarations)
+        let searches = finished_searches.into_iter().chain(searches);
+        Ok(searches.filter_map(|(key, search)| Some((key.to_owned(), search.finish()?))).collect())
+    }
+
+    /// Returns whether an edit of `key` replaced a record that differs from `record` only in its declaration.
+    pub fn has_redeclared_record(&self, key: &str, record: &Record) -> Result<bool> {
+        let mut is_found = false;
+        self.visit_entries(&[key], 0..u64::MAX, |_, _, entry| {
+            is_found = entry.previous.is_some_and(|previous| previous.has_same_content(record) && previous != *record);
+            if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(is_found)
     }
 }

@@ -7,8 +7,8 @@ use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback, RollbackStep,
 use tpir_table::{Declaration, Record};
 
 use super::batch::Entry;
-use super::declaration::{DeclarationRollback, EditEffect, get_declaration};
-use super::digest::{Digest, find_source, shorten_hash};
+use super::declaration::{DeclarationRollback, DeclaredValue, EditEffect};
+use super::digest::{Digest, has_reverted_source, shorten_hash};
 use super::selection::RevertTarget;
 use super::tables::ChunkId;
 
@@ -46,7 +46,7 @@ pub(super) struct KeyRevert<'a> {
     /// The record that a revert brought back. Nothing descends from the edits between its writer and that revert.
     returned_hash: Option<Option<HexHash>>,
     oldest_version: u64,
-    current_declaration: Declaration,
+    current: DeclaredValue,
     declaration: DeclarationRollback,
     /// The newest standing import that changed only the declaration.
     later_declaration: Option<EditOrigin>,
@@ -54,6 +54,7 @@ pub(super) struct KeyRevert<'a> {
     blocked_changes: Option<(DeclarationChanges, Option<EditOrigin>)>,
 }
 
+#[derive(Default)]
 pub(super) struct KeyPlan {
     /// The record to write, if that differs from the current one.
     pub restored: Option<Option<Record>>,
@@ -65,22 +66,24 @@ pub(super) struct KeyPlan {
     pub later_edit: Option<Option<EditOrigin>>,
     /// Whether an earlier attempt of the request has restored the record. It excludes `needs_marker`.
     pub is_already_restored: bool,
+    /// Whether the record stays because its former keywords leave no room for a later declaration of its value.
+    pub is_skipped: bool,
 }
 
 impl<'a> KeyRevert<'a> {
     pub fn new(
         current_hash: Option<HexHash>,
-        current_declaration: Declaration,
+        current: DeclaredValue,
         editor: Option<&'a str>,
         start_version: Option<u64>,
     ) -> Self {
-        let (rollback, declaration) = (Rollback::new(current_hash), DeclarationRollback::new(current_declaration));
+        let (rollback, declaration) = (Rollback::new(current_hash), DeclarationRollback::new(current));
         Self {
             editor,
             start_version,
-            written_declaration: current_declaration,
+            written_declaration: current.declaration,
             rollback,
-            current_declaration,
+            current,
             declaration,
             ..Self::default()
         }
@@ -88,12 +91,12 @@ impl<'a> KeyRevert<'a> {
 
     pub fn add_entry(&mut self, target: &RevertTarget, chunk_id: ChunkId, origin: &EditOrigin, entry: Entry) {
         let hashes = [entry.previous.as_ref().map(compute_record_hash), entry.content_hash];
-        let previous_declaration = get_declaration(entry.previous.as_ref());
-        let written_declaration = std::mem::replace(&mut self.written_declaration, previous_declaration);
+        let previous = DeclaredValue::new(entry.previous.as_ref());
+        let written_declaration = std::mem::replace(&mut self.written_declaration, previous.declaration);
         self.is_already_restored |= self.start_version.is_some_and(|version| origin.version > version)
             && origin.editor.as_deref() == self.editor
             && target.has_written(origin)
-            && (hashes[0] != hashes[1] || previous_declaration != written_declaration);
+            && (hashes[0] != hashes[1] || previous.declaration != written_declaration);
         let (is_selected, tracker) = (target.contains(origin), &self.rollback.tracker);
         if is_selected {
             self.chunk_id.get_or_insert(chunk_id);
@@ -111,7 +114,7 @@ impl<'a> KeyRevert<'a> {
         let is_undone = is_selected || is_reverted;
         let (status, step) = self.rollback.add_edit(origin, hashes, is_selected);
         let effect = EditEffect { step, changes_content: hashes[0] != hashes[1], is_undone };
-        self.add_declaration(origin, previous_declaration, effect, is_selected);
+        self.add_declaration(origin, previous, effect, is_selected);
         match step {
             RollbackStep::Undo => self.restored = Some(entry.previous),
             RollbackStep::StopAtEdit => self.later_edit = Some(Some(origin.clone())),
@@ -130,7 +133,7 @@ impl<'a> KeyRevert<'a> {
         }
     }
 
-    fn add_declaration(&mut self, origin: &EditOrigin, before: Declaration, effect: EditEffect, is_selected: bool) {
+    fn add_declaration(&mut self, origin: &EditOrigin, before: DeclaredValue, effect: EditEffect, is_selected: bool) {
         let is_standing_marker = !effect.is_undone && !effect.changes_content && !origin.is_outside_imports();
         let undoing = self.declaration.add_edit(origin, before, effect);
         if is_standing_marker && !undoing.is_empty() {
@@ -146,17 +149,17 @@ impl<'a> KeyRevert<'a> {
 
     /// Keeps and lists the record if the one to restore comes from a reverted edit that has expired.
     pub fn add_archived_digests(&mut self, digests: &[Digest]) {
-        let source = find_source(digests, self.oldest_version, shorten_hash(self.rollback.content_hash));
-        if source.is_some_and(|origin| self.rollback.must_undo_edit(origin)) {
+        let content_hash = shorten_hash(self.rollback.content_hash);
+        if has_reverted_source(digests, self.oldest_version, content_hash, &self.rollback) {
             (self.restored, self.later_edit, self.is_incomplete) = (None, Some(None), true);
-            self.declaration = DeclarationRollback::new(self.current_declaration);
+            self.declaration = DeclarationRollback::new(self.current);
         }
     }
 
     /// Keeps and lists the record, since the one to restore may come from an edit that `revert` selects but has not marked.
     pub fn add_partial_revert(&mut self, revert: EditOrigin) {
-        let declaration = std::mem::replace(&mut self.declaration, DeclarationRollback::new(self.current_declaration));
-        if self.restored.take().is_some() || declaration.get_result() != self.current_declaration {
+        let declaration = std::mem::replace(&mut self.declaration, DeclarationRollback::new(self.current));
+        if self.restored.take().is_some() || declaration.get_result() != self.current.declaration {
             (self.later_edit, self.is_incomplete) = (Some(Some(revert)), true);
         }
     }
@@ -165,10 +168,14 @@ impl<'a> KeyRevert<'a> {
         let restored = self.restored.take().filter(|_| self.rollback.content_hash != current_hash);
         let declaration = self.declaration.get_result();
         let restored = restored.map(|record| record.map(|record| Record { declaration, ..record }));
+        if restored.iter().flatten().any(|record| record.hints.validate_with(declaration).is_err()) {
+            let (later_edit, needs_marker) = (Some(self.later_declaration.take()), self.needs_marker);
+            return KeyPlan { later_edit, needs_marker, is_skipped: true, ..KeyPlan::default() };
+        }
         let blocked_changes = self.blocked_changes.take();
         let blocking_edit =
             blocked_changes.filter(|(changes, _)| changes.apply_to(declaration) != declaration).map(|(_, edit)| edit);
-        let is_redeclared = restored.is_none() && current_hash.is_some() && declaration != self.current_declaration;
+        let is_redeclared = restored.is_none() && current_hash.is_some() && declaration != self.current.declaration;
         // Undoing a revert does not bring back an edit that another revert selects too.
         let is_unchanged = restored.is_none() && self.previous_hash.is_some_and(|hash| hash != current_hash);
         let other_revert = self.other_revert.take().filter(|_| is_unchanged).map(Some);
@@ -179,6 +186,7 @@ impl<'a> KeyRevert<'a> {
             needs_marker: self.needs_marker,
             later_edit,
             is_already_restored: self.is_already_restored && !self.needs_marker,
+            is_skipped: false,
         }
     }
 }

@@ -13,7 +13,7 @@ use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback};
 use tpir_table::Record;
 
 use super::digest::{
-    Digest, RecordHashes, ShortHash, compact_archived_digests, compact_digests, find_source, hash_record,
+    Digest, RecordHashes, ShortHash, compact_archived_digests, compact_digests, has_reverted_source, hash_record,
 };
 use super::reader::HistoryReader;
 
@@ -154,8 +154,12 @@ impl HistoryReader {
             let search = searches.get_mut(key).expect("`keys` are those with a search");
             if search.rollback.needs_older_edit() {
                 let digests = self.tables.read_digests(key)?;
-                let source = find_source(&digests, search.oldest_version, search.rollback.content_hash);
-                search.has_expired = source.is_some_and(|origin| search.rollback.must_undo_edit(origin));
+                search.has_expired = has_reverted_source(
+                    &digests,
+                    search.oldest_version,
+                    search.rollback.content_hash,
+                    &search.rollback,
+                );
             }
         }
         let later_edits = searches.into_iter().filter_map(|(key, search)| {

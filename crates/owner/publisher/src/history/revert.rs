@@ -12,11 +12,11 @@ use tpir_protocol::edit::{
 };
 use tpir_protocol::history::{EditOrigin, LaterEdit, RevertReply, RevertRequest};
 use tpir_protocol::scope::KeyScope;
-use tpir_table::{Declaration, Record};
+use tpir_table::Record;
 
 use super::activity::{EntryPage, format_cursor, parse_cursor};
 use super::batch::Entry;
-use super::declaration::get_declaration;
+use super::declaration::DeclaredValue;
 use super::key_revert::{KeyPlan, KeyRevert};
 use super::reader::HistoryReader;
 use super::selection::RevertTarget;
@@ -115,7 +115,7 @@ pub fn plan_revert_page(
     let is_in_scope = |entry: &Entry| scope.contains_key(entry.key.as_bytes());
     let current_records = entries.par_iter().filter(|(_, entry)| is_in_scope(entry)).map(|(_, entry)| {
         let record = read_record(entry.key.as_bytes())?;
-        Ok((&*entry.key, (record.as_ref().map(compute_record_hash), get_declaration(record.as_ref()))))
+        Ok((&*entry.key, (record.as_ref().map(compute_record_hash), DeclaredValue::new(record.as_ref()))))
     });
     let current_records: HashMap<_, _> = current_records.collect::<Result<_>>()?;
     let (mut reverts, mut operations) =
@@ -142,11 +142,12 @@ pub fn plan_revert_page(
         if revert.chunk_id != Some(*chunk_id) && retry.is_none() {
             continue;
         }
-        let KeyPlan { restored, declaration, needs_marker, later_edit, is_already_restored } =
+        let KeyPlan { restored, declaration, needs_marker, later_edit, is_already_restored, is_skipped } =
             revert.finish(current_records[&**key].0);
         let is_reverted = restored.is_some() || declaration.is_some() || is_already_restored;
         reply.reverted += u64::from(is_reverted);
         reply.unchanged += u64::from(!is_reverted && later_edit.is_none());
+        reply.skipped_keys.extend(is_skipped.then(|| key.clone()));
         reply.later_edits.extend(later_edit.map(|origin| LaterEdit { key: key.clone(), origin }));
         let operation = match (restored, declaration.map(DeclarationChanges::replace_with)) {
             (Some(record), _) => Operation { defer_index, ..create_operation(key, record) },
@@ -225,7 +226,7 @@ fn read_target_page(history: &HistoryReader, target: &RevertTarget, cursor: Chun
 /// has the content hash and the declaration of each key.
 fn read_key_reverts<'a>(
     history: &HistoryReader,
-    current_records: &HashMap<&'a str, (Option<HexHash>, Declaration)>,
+    current_records: &HashMap<&'a str, (Option<HexHash>, DeclaredValue)>,
     target: &RevertTarget,
     editor: Option<&'a str>,
     start_version: Option<u64>,

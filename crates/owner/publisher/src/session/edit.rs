@@ -116,9 +116,13 @@ impl Put {
         Self { declaration_changes, ..self }
     }
 
+    pub fn omits_declaration(&self) -> bool {
+        self.declaration_changes.is_empty()
+    }
+
     pub fn omits_only_declaration(&self) -> bool {
         let HintChanges { keywords, rank } = &self.hint_changes;
-        !self.keep_title && keywords.is_some() && rank.is_some() && self.declaration_changes.is_empty()
+        !self.keep_title && keywords.is_some() && rank.is_some() && self.omits_declaration()
     }
 
     /// Encodes the record as the successor of `view` would, so that the sequencer rarely has to. An invalid record is

@@ -85,6 +85,11 @@ impl Request {
         }
     }
 
+    /// Returns a request that fails with `rejection`, unless an earlier attempt with its idempotency key was applied.
+    pub fn from_rejection(rejection: ErrorReply) -> Self {
+        Self { rejection: Some(rejection), ..Self::new(Change::Barrier) }
+    }
+
     pub fn get_class(&self) -> RequestClass {
         match &self.change {
             Change::Edits(_) if self.has_long_titles => RequestClass::Bulk,

@@ -312,7 +312,7 @@ fn create_runtime() -> Runtime {
     tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
 }
 
-fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
+pub fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
     let mut value = None;
     wait_until(description, || {
         value = get_value();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tpir_fixtures::wait_until;
 use tpir_protocol::declaration::DeclarationChanges;
-use tpir_protocol::edit::Operation;
+use tpir_protocol::edit::{ErrorCode, Operation};
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 use tpir_protocol::search_rules::{Pin, SearchRules};
 use tpir_publisher::TableOptions;
@@ -14,7 +14,7 @@ use tpir_search::{INDEX_REVISION, Search, Vocabulary};
 use tpir_store::{Store, View};
 use tpir_table::{MatrixId, Record};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, wait_for_value};
 use crate::relayout::{start_scan_servers, wait_for_switch};
 
 const GUIDE_COUNT: usize = 12;
@@ -72,8 +72,7 @@ fn edit_guide(fixture: &Fixture, index: usize, edition: usize) -> u64 {
     fixture.apply_edits(vec![operation], None).unwrap()
 }
 
-#[test]
-fn revision_stays_until_every_replica_reports_the_new_one() {
+fn start_with_outdated_index() -> Fixture {
     let mut fixture = Fixture::create();
     let options =
         TableOptions { editor_tokens: vec![fixture.token.clone()], index_revision: Some(0), ..Default::default() };
@@ -82,6 +81,24 @@ fn revision_stays_until_every_replica_reports_the_new_one() {
     (0..7).for_each(|index| fixture.start_mirror(index));
     (0..3).for_each(|index| fixture.start_publisher(index));
     fixture.wait_until_all_joined();
+    fixture
+}
+
+#[test]
+fn an_applied_request_is_not_rejected_when_it_is_repeated_while_a_replica_is_down() {
+    let mut fixture = start_with_outdated_index();
+    let declaration = DeclarationChanges { format: "html".parse().ok(), language: None };
+    let operations = vec![Operation::put_value("dose", Vec::new()).with_declaration(declaration)];
+    // A replica's status may be late on a busy host.
+    let version = wait_for_value("the put is applied", || fixture.apply_edits(operations.clone(), Some("first")).ok());
+    fixture.kill_publisher(fixture.wait_for_leader());
+    assert_eq!(fixture.apply_edits(operations.clone(), Some("first")), Ok(version));
+    assert_eq!(fixture.apply_edits(operations, Some("second")).unwrap_err().code, ErrorCode::Forbidden);
+}
+
+#[test]
+fn revision_stays_until_every_replica_reports_the_new_one() {
+    let mut fixture = start_with_outdated_index();
     let follower = (fixture.wait_for_leader() + 1) % 3;
     fixture.kill_publisher(follower);
     start_scan_servers(&fixture, 7);
