@@ -11,7 +11,7 @@ other (F645, F682, F683, F761, F764). The mirrors see both, so they enforce it.
 A publisher states the size of its group and a hash of its `publishers`. The mirror records that description for each of its own addresses
 that belongs to the group. A member has *left* while its address states a description that no member has. The group is *dissolved* if
 
-1. at least half of its replicas have left, or
+1. at least half of its replicas have left, as the mirror or [one member](bugs/F1099-third-move-stops-edits.md) has seen, or
 2. every member has left or is no longer listed, and the receipts of the unlisted ones have expired.
 
 Only then does the mirror record another group: that of a member which has left, or of a leader. A mirror without a record takes the first

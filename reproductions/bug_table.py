@@ -77,7 +77,8 @@ def load_bugs() -> list[Bug]:
 def has_test(test: str, allows_ignored: bool = False) -> bool:
     """Returns whether `test`, of the form `PATH::NAME`, names a test that the file defines.
 
-    CI skips a Rust test with `#[ignore]`, so one counts only with `allows_ignored`.
+    CI skips a Rust test with `#[ignore]`, so one counts only with `allows_ignored`, or if scripts/test runs it.
+    In a file of `promtool` tests, the name is that of an alert.
     """
     relative_path, _, name = test.partition("::")
     path = ROOT.parent / relative_path
@@ -86,7 +87,11 @@ def has_test(test: str, allows_ignored: bool = False) -> bool:
     source, name = path.read_text(), re.escape(name)
     if path.suffix == ".rs":
         match = re.search(rf"((?:^\s*#\[.*\n)+)\s*(?:async )?fn {name}\(", source, re.MULTILINE)
-        return match is not None and "test" in match[1] and (allows_ignored or "#[ignore" not in match[1])
+        attributes = match[1] if match else ""
+        is_skipped = "#[ignore" in attributes and "scripts/test runs it" not in attributes
+        return "test" in attributes and (allows_ignored or not is_skipped)
+    if path.suffix == ".yml":
+        return re.search(rf"\balertname: {name}\b", source) is not None
     pattern = rf"\b(?:it|test)\(\s*([\"'`]){name}\1" if path.suffix == ".ts" else rf"\b(?:def|fun) {name}\("
     return re.search(pattern, source) is not None
 

@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: A certificate expires within 14 days.
 
+      - alert: TpirCertificateRevoked
+        expr: tpir_certificate_revoked == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The owner has revoked the key that this node uses.
+
       - alert: TpirRootDocumentOutdated
         expr: tpir_root_serial < scalar(max(tpir_root_serial))
         for: 5m
@@ -65,13 +72,15 @@ groups:
           summary: The scan server's p99 is above 250 ms.
 
       - alert: TpirRelayOverloaded
+        # A new reader is refused before it sends a query.
         expr: >-
           sum without (outcome) (rate(tpir_relay_queries_total{outcome="overloaded"}[5m]))
           / sum without (outcome) (rate(tpir_relay_queries_total[5m])) > 0.01
+          or avg_over_time(tpir_admitted_ratio{role="relay"}[5m]) < 0.99
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: The relay refuses more than 1% of its queries.
+          summary: The relay refuses more than 1% of its queries or new readers.
 
       - alert: TpirRelaySlow
         expr: histogram_quantile(0.99, rate(tpir_relay_query_duration_seconds_bucket[5m])) > 0.25
@@ -165,6 +174,27 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Edits time out waiting for mirror receipts.
+
+      - alert: TpirEditsStopped
+        # Neither condition depends on how long editors wait for a reply.
+        expr: >-
+          (tpir_publisher_missing_mirrors > 0
+          or min_over_time(tpir_publisher_version[1m]) > tpir_publisher_acknowledged_version)
+          and tpir_publisher_is_leader == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Too few mirrors reach the leader, or store its newest version.
+
+      - alert: TpirVersionForged
+        # The window covers the time between the scrapes of two targets, in which a genuine version may appear.
+        expr: >-
+          max(min_over_time(tpir_relay_version[1m]) or min_over_time(tpir_probe_newest_version[1m]))
+          > max(tpir_publisher_version and tpir_publisher_is_leader == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Operators serve a validly signed version that the leader does not have.
 
       - alert: TpirLookupsRefused
         expr: avg_over_time(tpir_probe_lookups_refused[5m]) > 0.5

@@ -158,7 +158,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: faulty, severity: critical }
             exp_annotations:
-              summary: The relay refuses more than 1% of its queries.
+              summary: The relay refuses more than 1% of its queries or new readers.
       - alertname: TpirRelaySlow
         eval_time: 20m
         exp_alerts:
@@ -427,3 +427,59 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: Another node holds a newer root document.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_admitted_ratio{role="relay",instance="faulty"}', values: "0.4+0x20" }
+      - { series: 'tpir_admitted_ratio{role="relay",instance="healthy"}', values: "1+0x18 0.4 1" }
+      - { series: 'tpir_certificate_revoked{instance="faulty"}', values: "1+0x20" }
+      - { series: 'tpir_certificate_revoked{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirRelayOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, role: relay, severity: critical }
+            exp_annotations:
+              summary: The relay refuses more than 1% of its queries or new readers.
+      - alertname: TpirCertificateRevoked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The owner has revoked the key that this node uses.
+
+  # Edits flow until minute 10, and each scrape finds the newest ones unacknowledged. A follower reaches no mirror.
+  - interval: 15s
+    input_series:
+      - { series: 'tpir_publisher_is_leader{instance="leader"}', values: "1+0x120" }
+      - { series: 'tpir_publisher_version{instance="leader"}', values: "10+10x40 411+0x80" }
+      - { series: 'tpir_publisher_acknowledged_version{instance="leader"}', values: "8+10x40 410+0x19 411+0x60" }
+      - { series: 'tpir_publisher_missing_mirrors{instance="leader"}', values: "0+0x80 1+0x40" }
+      - { series: 'tpir_publisher_is_leader{instance="follower"}', values: "0+0x120" }
+      - { series: 'tpir_publisher_missing_mirrors{instance="follower"}', values: "5+0x120" }
+    alert_rule_test:
+      - { alertname: TpirEditsStopped, eval_time: 10m }
+      - alertname: TpirEditsStopped
+        eval_time: 14m
+        exp_alerts: &stopped_edits
+          - exp_labels: { instance: leader, severity: critical }
+            exp_annotations:
+              summary: Too few mirrors reach the leader, or store its newest version.
+      - { alertname: TpirEditsStopped, eval_time: 19m }
+      - { alertname: TpirEditsStopped, eval_time: 25m, exp_alerts: *stopped_edits }
+
+  # Until minute 10, the relay is ahead only because it is scraped later than the leader.
+  - interval: 15s
+    input_series:
+      - { series: "tpir_publisher_is_leader", values: "1+0x80" }
+      - { series: "tpir_publisher_version", values: "10+10x40 420+0x40" }
+      - { series: 'tpir_relay_version{role="relay"}', values: "19+10x40 420+0x40" }
+      - { series: 'tpir_probe_newest_version{role="probe"}', values: "0+10x40 421+0x40" }
+    alert_rule_test:
+      - { alertname: TpirVersionForged, eval_time: 10m }
+      - alertname: TpirVersionForged
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Operators serve a validly signed version that the leader does not have.

@@ -48,3 +48,8 @@ The owner's CA is not in the root document, so it cannot be replaced. That is op
 ## Test
 
 `servers/k13_rival_chain_hides_removal.py`, and the tests of rival chains in `simulation/root.rs`.
+
+## Release 0.4.1
+
+Nodes now [ask the operators](../root-key-confirmation.md) before they adopt a chain. A client cannot do the same, since one operator's word must remove
+another, and the argument above stands.

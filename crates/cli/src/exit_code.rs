@@ -12,3 +12,5 @@ pub const EDITS_STOPPED: u8 = 4;
 pub const NO_MARGIN: u8 = 5;
 /// `tpir status`: one server can read the shares of several operators.
 pub const NOT_PRIVATE: u8 = 6;
+/// `tpir status`: an operator serves a signed version that the leader does not have.
+pub const UNKNOWN_VERSION: u8 = 7;

@@ -20,6 +20,8 @@ use crate::file_names::{
 };
 use crate::files::{FileMode, create_empty_directory, read_certificates_pem, read_text, write_text, write_toml};
 use crate::keys::{load_expected_authority, write_identity};
+use crate::revocation::format_possession_proof;
+use crate::root::read_valid_signing_key;
 use crate::{CertificateOptions, Role, RoleConfig, RoleOptions};
 
 pub struct NodeOptions {
@@ -59,7 +61,7 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
         }
     }?;
     let signing_key =
-        is_publisher.then(|| read_text(&options.certificate.key_directory.join(SIGNING_KEY))).transpose()?;
+        is_publisher.then(|| read_valid_signing_key(&options.certificate.key_directory, &deployment)).transpose()?;
     if let RoleOptions::Publisher { replica_index, .. } = options.role {
         let replica_count = deployment.publishers.len();
         ensure!(replica_index < replica_count, "replica index {replica_index} must be below {replica_count}");
@@ -130,7 +132,8 @@ pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Resu
     let previous = if previous_path.exists() { read_text(&previous_path)? } else { String::new() };
     // A damaged certificate would make the others in the file unreadable.
     if let Ok(current) = read_certificates_pem(&current_path) {
-        write_text(&previous_path, &(current + &previous), FileMode::Public)?;
+        let proof = format_possession_proof(&current_path).unwrap_or_default();
+        write_text(&previous_path, &(current + &proof + &previous), FileMode::Public)?;
     }
     write_identity(directory, &identity)
 }

@@ -19,7 +19,7 @@ pub async fn fetch_retirement_position(key_directory: &Path) -> Result<Position>
     let [_, .., newest] = delegations[..] else {
         anyhow::bail!("there is one signing key; run `tpir owner rotate-signing-key` first");
     };
-    let manifests = join_all(create_scan_clients(&deployment)?.iter().map(fetch_manifest)).await;
+    let manifests = join_all(create_scan_clients(&deployment, &(&deployment).into())?.iter().map(fetch_manifest)).await;
     ensure!(
         manifests.iter().any(Option::is_some),
         "no operator has replied; run `tpir owner find-manifest` on a host that reaches them, and pass its output with --manifest"

@@ -12,7 +12,7 @@ use tpir_kernel::Kernel;
 use tpir_protocol::feed::Shard;
 use tpir_relay::RelaySettings;
 use tpir_scan::ScanSettings;
-use tpir_server_runtime::NodeConfig;
+use tpir_server_runtime::{NodeConfig, ProxyConfig};
 
 use crate::addresses::parse_advertised_address;
 use crate::file_names::{DATA_DIRECTORY, SIGNING_KEY};
@@ -163,11 +163,15 @@ impl RoleConfig {
 
     /// Fails for a setting with which the node would start on no host.
     pub(crate) fn check_settings(&self) -> Result<()> {
-        self.get_node_config().check_plaintext_listener()?;
+        self.get_node_config().check_settings()?;
         match self {
-            Self::Publisher(config) => config.check_settings(),
+            Self::Publisher(config) => {
+                check_mark_path(config.high_water_mark_file.as_deref(), &config.data_directory)?;
+                config.check_settings()
+            }
+            Self::Mirror(config) => check_mark_path(config.high_water_mark_file.as_deref(), &config.data_directory),
             Self::Scan(config) => config.scan.check_settings(),
-            Self::Mirror(_) | Self::Relay(_) => Ok(()),
+            Self::Relay(config) => config.relay.proxy.iter().try_for_each(ProxyConfig::check_settings),
         }
     }
 
@@ -206,4 +210,19 @@ impl RoleConfig {
             Self::Relay(_) => bail!("a relay has no data directory"),
         }
     }
+}
+
+/// Compares the paths as written, since only the node's host can resolve their links.
+fn check_mark_path(mark_path: Option<&Path>, data_directory: &Path) -> Result<()> {
+    let Some(mark_path) = mark_path else { return Ok(()) };
+    // Joining removes a leading `.` from the components, and keeps an absolute path.
+    let [full_mark_path, full_data_path] = [mark_path, data_directory].map(|path| Path::new("node").join(path));
+    let is_inside = full_mark_path.strip_prefix(full_data_path).is_ok_and(|rest| rest.iter().all(|name| name != ".."));
+    ensure!(
+        !is_inside,
+        "high_water_mark_file {} is inside data_directory {}",
+        mark_path.display(),
+        data_directory.display()
+    );
+    Ok(())
 }

@@ -6,20 +6,20 @@ use anyhow::{Context, Result, ensure};
 use tpir_protocol::deployment::{ClientConfig, Deployment, EditorConfig, OperatorDescriptor};
 use tpir_protocol::replication::Position;
 use tpir_publisher::load_signing_key;
-use tpir_server_runtime::{PeerVerifier, has_certificate_expired};
 use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
-use tpir_transport::{hash_certificate_key, load_certificates};
 
 use crate::deployment_file::write_next_revision;
-use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
-use crate::files::{FileMode, update_toml, write_text};
+use crate::file_names::{
+    CLIENT_CONFIG, DEPLOYMENT, DIRECT_CLIENT_CONFIG, EDITOR_CONFIG, NEXT_SIGNING_KEY, ROOT_KEY, SIGNING_KEY,
+};
+use crate::files::{FileMode, read_text, update_toml, write_text};
 
 /// The owner's key directory with its root key. Each change signs the next root document and rewrites the public files.
 pub struct RootSigner {
-    key_directory: PathBuf,
+    pub(crate) key_directory: PathBuf,
     root_key: SigningKey,
     pub(crate) deployment: Deployment,
-    document: RootDocument,
+    pub(crate) document: RootDocument,
 }
 
 impl RootSigner {
@@ -32,6 +32,7 @@ impl RootSigner {
         if client_config.is_ok_and(|config| config.root_chain.get_claimed_serial() < document.serial) {
             write_derived_files(key_directory, &deployment, &document)?;
         }
+        complete_signing_key_rotation(key_directory, &document)?;
         let is_root_online =
             document.delegations.iter().any(|entry| entry.key == document.root_key && !entry.is_retired);
         let default_path = key_directory.join(if is_root_online { SIGNING_KEY } else { ROOT_KEY });
@@ -55,13 +56,16 @@ impl RootSigner {
             self.document.delegations.iter().all(|entry| entry.key != self.document.root_key),
             "the signing key is also the root key; run `tpir owner rotate-root-key` first"
         );
-        let (key, path) = (generate_key(), self.key_directory.join(SIGNING_KEY));
+        let (key, key_directory) = (generate_key(), self.key_directory.clone());
         // Retirement ends the range. A forced recovery skips many version numbers, so no earlier end is safe.
         let delegation = Delegation { key: (&key).into(), first_version: 1, last_version: u64::MAX, is_retired: false };
         self.document.delegations.push(delegation);
-        // If this stops in between, a repetition replaces the key that no document names.
-        write_key(&path, &key)?;
-        self.commit()
+        // `signing.key` keeps a valid key until a document names the new one.
+        write_key(&key_directory.join(NEXT_SIGNING_KEY), &key)?;
+        let document = self.document.clone();
+        let serial = self.commit()?;
+        complete_signing_key_rotation(&key_directory, &document)?;
+        Ok(serial)
     }
 
     /// Retires every key but the newest at the manifest of `position`. Moves earlier retirements there too.
@@ -97,21 +101,8 @@ impl RootSigner {
         self.commit_with_root(&key)
     }
 
-    /// Revokes the key of every node certificate in `path` that has not expired.
-    pub fn revoke_certificate(mut self, path: &Path) -> Result<u64> {
-        let (verifier, mut keys) = (PeerVerifier::new(&self.deployment)?, Vec::new());
-        let describe_error = || format!("{} is not a valid node certificate", path.display());
-        for certificate in load_certificates(path)? {
-            if !has_certificate_expired(&certificate).with_context(describe_error)? {
-                verifier.identify_issuer(&certificate).with_context(describe_error)?;
-                keys.push(hash_certificate_key(&certificate)?);
-            }
-        }
-        ensure!(!keys.is_empty(), "{}: it holds no unexpired certificate", describe_error());
-        keys.retain(|key| !self.document.revoked_node_keys.contains(key));
-        ensure!(!keys.is_empty(), "{} is revoked already", path.display());
-        self.document.revoked_node_keys.extend(keys);
-        self.commit()
+    pub fn get_deployment(&self) -> &Deployment {
+        &self.deployment
     }
 
     pub(crate) fn commit(self) -> Result<u64> {
@@ -130,6 +121,32 @@ impl RootSigner {
         write_public_files(&key_directory, &deployment, &document)?;
         Ok(document.serial)
     }
+}
+
+/// Makes the key of a rotation the signing key, if `document` names it as the newest.
+pub(crate) fn complete_signing_key_rotation(key_directory: &Path, document: &RootDocument) -> Result<()> {
+    let next_path = key_directory.join(NEXT_SIGNING_KEY);
+    let newest_key = document.delegations.last().map(|entry| entry.key);
+    if next_path.exists() && newest_key == Some((&load_signing_key(&next_path)?).into()) {
+        std::fs::rename(&next_path, key_directory.join(SIGNING_KEY))
+            .and_then(|()| tpir_files::sync_directory(key_directory))
+            .with_context(|| format!("cannot rename {}", next_path.display()))?;
+    }
+    Ok(())
+}
+
+/// Returns the text of `signing.key`. Fails if a publisher with that key and `deployment` would not start.
+pub(crate) fn read_valid_signing_key(key_directory: &Path, deployment: &Deployment) -> Result<String> {
+    let (path, document) = (key_directory.join(SIGNING_KEY), deployment.verify_root()?);
+    let key = PublisherKey::from(&load_signing_key(&path)?);
+    ensure!(
+        document.delegations.iter().any(|entry| entry.key == key && !entry.is_retired),
+        "{} is no valid signing key of root document {}. Restore it from a publisher, install the {DEPLOYMENT} of the \
+         same rotation, or run `tpir owner rotate-signing-key`",
+        path.display(),
+        document.serial
+    );
+    read_text(&path)
 }
 
 /// Writes the deployment file, and then the files that derive from it.

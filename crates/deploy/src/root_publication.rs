@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
-use tpir_protocol::deployment::Deployment;
+use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_HEAD_REPLY_BYTES};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{decode, encode};
 use tpir_table::{ManifestVerifier, SignedManifest, TableError};
-use tpir_transport::{HttpClient, TlsClientConfig};
+use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig};
 
 use crate::file_names::DEPLOYMENT;
 
@@ -32,11 +32,12 @@ pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publi
     let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
     let document = deployment.verify_root()?;
     let serial = document.serial;
-    let mut stores = create_clients(&deployment.owner_ca_certificate_pem, &deployment.publishers)?;
-    for operator in &deployment.operators {
-        stores.extend(create_clients(&operator.ca_certificate_pem, std::slice::from_ref(&operator.mirror_address))?);
-    }
-    let scan_servers = create_scan_clients(&deployment)?;
+    let revocations = Revocations::from(&deployment);
+    let stores = create_store_clients(&deployment, &revocations)?;
+    let scan_servers = create_scan_clients(&deployment, &revocations)?;
+    let unrestricted_clients =
+        [create_store_clients, create_scan_clients].map(|create| create(&deployment, &Revocations::default()));
+    let unrestricted_clients = unrestricted_clients.into_iter().collect::<Result<Vec<_>>>()?.concat();
     if !is_forced {
         let verifier = deployment.to_client_config(None).create_verifier();
         try_join_all(scan_servers.iter().map(|client| check_served_version(client, &verifier))).await?;
@@ -53,20 +54,41 @@ pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publi
         );
         Ok(())
     };
-    let clients = stores.iter().chain(&scan_servers);
-    let nodes = join_all(clients.map(async |client| (client.address().to_owned(), send_update(client).await))).await;
+    let publish_to_node = async |(client, unrestricted_client): (&HttpClient, &HttpClient)| {
+        let result = send_update(client).await;
+        // A node with a revoked key has no other source, and must report its revocation. Its reply counts for nothing.
+        if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(NetError::Connect { .. }))) {
+            _ = send_update(unrestricted_client).await;
+        }
+        (client.address().to_owned(), result)
+    };
+    let nodes = join_all(stores.iter().chain(&scan_servers).zip(&unrestricted_clients).map(publish_to_node)).await;
     let store_count = nodes[..stores.len()].iter().filter(|(_, result)| result.is_ok()).count();
     Ok(Publication { serial, store_count, nodes })
 }
 
-pub(crate) fn create_scan_clients(deployment: &Deployment) -> Result<Vec<HttpClient>> {
+/// Returns a client for each publisher and mirror.
+fn create_store_clients(deployment: &Deployment, revocations: &Revocations) -> Result<Vec<HttpClient>> {
+    let mut clients = create_clients(&deployment.owner_ca_certificate_pem, &deployment.publishers, revocations)?;
+    for OperatorDescriptor { ca_certificate_pem, mirror_address, .. } in &deployment.operators {
+        clients.extend(create_clients(ca_certificate_pem, std::slice::from_ref(mirror_address), revocations)?);
+    }
+    Ok(clients)
+}
+
+pub(crate) fn create_scan_clients(deployment: &Deployment, revocations: &Revocations) -> Result<Vec<HttpClient>> {
+    let operators = deployment.operators.iter();
     let clients =
-        deployment.operators.iter().map(|operator| create_clients(&operator.ca_certificate_pem, &operator.endpoints));
+        operators.map(|operator| create_clients(&operator.ca_certificate_pem, &operator.endpoints, revocations));
     Ok(clients.collect::<Result<Vec<_>>>()?.concat())
 }
 
-fn create_clients(ca_certificate_pem: &str, addresses: &[String]) -> Result<Vec<HttpClient>> {
-    let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
+fn create_clients(
+    ca_certificate_pem: &str,
+    addresses: &[String],
+    revocations: &Revocations,
+) -> Result<Vec<HttpClient>> {
+    let tls = TlsClientConfig::new(ca_certificate_pem, None)?.with_revocations(revocations);
     Ok(addresses.iter().map(|address| HttpClient::new(address, &tls)).collect())
 }
 
@@ -87,4 +109,10 @@ async fn check_served_version(client: &HttpClient, verifier: &ManifestVerifier) 
 pub(crate) async fn fetch_manifest(client: &HttpClient) -> Option<SignedManifest> {
     let reply = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Default::default(), MAX_HEAD_REPLY_BYTES)).await;
     decode::<HeadReply>(&reply.ok()?.ok()?).ok()?.status.range?.newest
+}
+
+/// Returns whether the server completes the handshake and replies with any status.
+pub(crate) async fn is_reachable(client: &HttpClient) -> bool {
+    let reply = timeout(REQUEST_TIMEOUT, client.get(ROOT_PATH, MAX_ROOT_MESSAGE_BYTES)).await;
+    matches!(reply, Ok(Ok(_) | Err(NetError::Status { .. })))
 }

@@ -45,7 +45,7 @@ pub async fn send_suspension(config_path: &Path, suspension: &Suspension) -> Res
     Ok(results.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
-async fn list_scan_servers(operator: &OperatorDescriptor, tls: &TlsClientConfig) -> BTreeSet<String> {
+pub(crate) async fn list_scan_servers(operator: &OperatorDescriptor, tls: &TlsClientConfig) -> BTreeSet<String> {
     let fetch_advertised = async |address: &String| {
         let client = HttpClient::new(address, tls);
         let reply = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Default::default(), MAX_HEAD_REPLY_BYTES)).await;

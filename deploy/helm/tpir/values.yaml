@@ -13,6 +13,10 @@ defaults:
   metricsPort: 9700
   # Only for a relay, whose pods share one directory and one Service.
   replicas: 2
+  # Only for a relay with `relay.page_directory = "site"`: the source of a volume with the output of `tpir web export`,
+  # such as `persistentVolumeClaim: { claimName: page }`, and the directory of that output in it.
+  pageVolume: {}
+  pageSubPath: site
   # Runs no node, so that a command such as `tpir table create` can use its volumes.
   maintenance: false
   # For `${NAME}` in config.toml, in the format of a container's `env`.
@@ -23,7 +27,8 @@ defaults:
   service:
     type: LoadBalancer
     annotations: {}
-  # The volumes of a publisher or a mirror. Never restore `state` from a snapshot: it records the newest stored version.
+  # The volumes of a publisher or a mirror. A scan server has only `state`.
+  # Never restore `state` from a snapshot: it records the newest stored version.
   data:
     size: 100Gi
     storageClassName: null

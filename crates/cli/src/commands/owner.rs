@@ -9,13 +9,15 @@ use anyhow::{Context, Result, ensure};
 use tpir_bench::load::options::parse_operator;
 use tpir_deploy::apply::apply_owner_file;
 use tpir_deploy::{
-    RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, load_descriptor, publish_root,
-    read_retirement_position, send_suspension, set_relay_urls, update_deployment,
+    Revocation, RootSigner, SuspensionResult, create_owner, describe_descriptor_change, fetch_retirement_position,
+    file_names, load_descriptor, publish_root, read_retirement_position, send_suspension, set_relay_urls,
+    update_deployment,
 };
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::advice::Suspension;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::replication::Position;
+use tpir_server_runtime::PeerIdentity;
 
 use crate::output::print_table;
 use crate::runtime::block_on;
@@ -94,6 +96,10 @@ pub enum Arguments {
         /// The node's node.crt, or its previous.crt, which holds every certificate that `tpir node renew` has replaced.
         #[arg(value_name = "CERTIFICATE")]
         certificate_file: PathBuf,
+        /// For a file that does not prove possession of its keys: the operator's id, `owner` or `relays`. For an operator, the
+        /// command needs the network, to check that no other organisation's node has one of the keys.
+        #[arg(long, value_name = "ISSUER", value_parser = parse_issuer)]
+        issuer: Option<PeerIdentity>,
     },
     /// Send the root document in deployment.toml to the running nodes. Needs no secret key.
     Publish {
@@ -161,6 +167,14 @@ fn parse_position(text: &str) -> Result<Position> {
     Ok(Position { version: version.parse()?, manifest_hash: hex::FromHex::from_hex(hash)? })
 }
 
+fn parse_issuer(text: &str) -> Result<PeerIdentity> {
+    match text {
+        "owner" => Ok(PeerIdentity::Owner),
+        "relays" => Ok(PeerIdentity::Relay),
+        _ => Ok(PeerIdentity::Operator(OperatorId::new(text.parse().context("expected 1 to 7, owner or relays")?)?)),
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
         Arguments::Apply { apply, root_key_file } => {
@@ -176,7 +190,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             );
         }
         Arguments::Update { root, descriptors } => {
-            root.sign_change(|signer| update_deployment(signer, descriptors.load_descriptors()?))?;
+            root.sign_change(|signer| {
+                let operators = descriptors.load_descriptors()?;
+                let get_former = |id| signer.get_deployment().get_operator(id);
+                let changes = operators.iter().filter_map(|new| describe_descriptor_change(get_former(new.id), new));
+                changes.for_each(|change| eprintln!("Signing that {change}."));
+                update_deployment(signer, operators)
+            })?;
         }
         Arguments::SetRelays { key_directory, urls } => {
             set_relay_urls(&key_directory, &urls)?;
@@ -211,9 +231,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Arguments::RotateRootKey { root, new_root_key } => {
             root.sign_change(|signer| signer.rotate_root_key(&new_root_key))?
         }
-        Arguments::RevokeCertificate { root, certificate_file } => {
-            root.sign_change(|signer| signer.revoke_certificate(&certificate_file))?;
-        }
+        Arguments::RevokeCertificate { root, certificate_file, issuer } => root.sign_change(|signer| {
+            let revocation = block_on(Revocation::prepare(signer, &certificate_file, issuer))?;
+            eprintln!("{revocation}");
+            revocation.commit()
+        })?,
         Arguments::Suspend { config_file, operators, duration } => {
             let results = block_on(send_suspension(&config_file, &Suspension { operators, duration }))?;
             let rows = results.iter().map(|SuspensionResult { operator, address, result }| {

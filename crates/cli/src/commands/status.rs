@@ -27,11 +27,11 @@ const MAX_REPLICA_STATUS_BYTES: usize = 4096;
 pub struct Arguments {
     #[command(flatten)]
     probe: ProbeArguments,
-    /// Also check the publisher replicas in this editor configuration. Exits with 4 if edits are stopped, and with 5
-    /// if they would stop with one replica fewer.
+    /// Also check the publisher replicas in this editor configuration. Exits with 4 if edits are stopped, with 5 if
+    /// they would stop with one replica fewer, and with 7 if an operator serves a version that the leader did not sign.
     #[arg(long, value_name = "FILE")]
     editor_config: Option<PathBuf>,
-    /// Print {newest_version, privacy_failure, lookup_refusal, fallback_refusal, is_config_outdated, operators, relays, publishers, edits}.
+    /// Print {newest_version, privacy_failure, lookup_refusal, fallback_refusal, is_config_outdated, operators, relays, publishers, edits, suspected_forgery}.
     #[arg(long)]
     json: bool,
 }
@@ -43,6 +43,8 @@ struct Report {
     publishers: Vec<PublisherStatus>,
     /// `None` without an editor configuration.
     edits: Option<EditAvailability>,
+    /// Why the signing key may be stolen. `None` without a leader.
+    suspected_forgery: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -80,6 +82,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     Ok(match report.edits {
         _ if report.lookups.privacy_failure.is_some() => exit_code::NOT_PRIVATE.into(),
+        _ if report.suspected_forgery.is_some() => exit_code::UNKNOWN_VERSION.into(),
         _ if report.lookups.lookup_refusal.is_some() => exit_code::REFUSED.into(),
         Some(EditAvailability::Stopped { .. }) => exit_code::EDITS_STOPPED.into(),
         Some(EditAvailability::NoMargin { .. }) => exit_code::NO_MARGIN.into(),
@@ -111,13 +114,30 @@ fn assess_edits(publishers: &[PublisherStatus]) -> EditAvailability {
     }
 }
 
+/// A leader stores every version before a mirror can copy it.
+fn find_forgery(lookups: &tpir_probe::Report, publishers: &[PublisherStatus]) -> Option<String> {
+    let statuses = publishers.iter().filter_map(|publisher| publisher.status);
+    let leaders = statuses.filter(ReplicaStatus::can_commit);
+    let leader_version = leaders.filter_map(|status| status.version).max()?;
+    let operators = lookups.operators.iter().filter(|operator| operator.version > Some(leader_version));
+    let (ids, version) = (Vec::from_iter(operators.map(|operator| operator.id.get())), lookups.newest_version?);
+    (!ids.is_empty()).then(|| {
+        format!("operators {ids:?} serve versions up to {version}, but the leader's newest is {leader_version}")
+    })
+}
+
 async fn fetch_report(mut probe: Probe, editor_config: Option<EditorConfig>) -> Result<Report> {
     let has_editor_config = editor_config.is_some();
-    let (lookups, publishers) = tokio::join!(probe.run_round(), fetch_publisher_statuses(editor_config));
+    let (lookups, publishers) = tokio::join!(probe.run_round(), fetch_publisher_statuses(editor_config.clone()));
     let (mut lookups, publishers) = (lookups?, publishers?);
+    let mut suspected_forgery = find_forgery(&lookups, &publishers);
+    if suspected_forgery.is_some() {
+        // An edit may have reached the operators after the publishers' replies.
+        suspected_forgery = find_forgery(&lookups, &fetch_publisher_statuses(editor_config).await?);
+    }
     lookups.raise_newest_version(publishers.iter().filter_map(|publisher| publisher.status?.version).max());
     let edits = has_editor_config.then(|| assess_edits(&publishers));
-    Ok(Report { lookups, publishers, edits })
+    Ok(Report { lookups, publishers, edits, suspected_forgery })
 }
 
 async fn fetch_publisher_statuses(config: Option<EditorConfig>) -> Result<Vec<PublisherStatus>> {
@@ -235,6 +255,9 @@ fn print_report(report: &Report) -> Result<()> {
     }
     if let Some(reason) = &report.lookups.privacy_failure {
         writeln!(stdout(), "Lookups are not private: {reason}.")?;
+    }
+    if let Some(reason) = &report.suspected_forgery {
+        writeln!(stdout(), "Versions may be forged: {reason}. See \"If versions were forged\" in the runbook.")?;
     }
     let relays = &report.lookups.relays;
     match (&report.lookups.lookup_refusal, &report.lookups.fallback_refusal) {

@@ -98,8 +98,11 @@ fn run_recover(config: &Path, accepted_version: Option<u64>) -> Result<()> {
 fn run_create(config: &Path, editor_configs: &[PathBuf], source: &TableSource) -> Result<()> {
     let load_token = |path: &PathBuf| Ok(tpir_files::load_config::<EditorConfig>(path)?.token);
     let editor_tokens = editor_configs.iter().map(load_token).collect::<Result<_>>()?;
-    let Manifest { matrices, max_value_bytes, .. } =
-        source.create_table(&tpir_files::load_settings(config)?, editor_tokens)?;
+    let config: Config = tpir_files::load_settings(config)?;
+    if source.from_export {
+        block_on(tpir_deploy::check_table_is_unused(&config.node.deployment_file))?;
+    }
+    let Manifest { matrices, max_value_bytes, .. } = source.create_table(&config, editor_tokens)?;
     let MatrixManifest { record_count, record_bytes, geometry, .. } = matrices.records;
     println!(
         "created version 1: {record_count} records (credentials included) in {} rows of {} bytes, \

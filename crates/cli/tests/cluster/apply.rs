@@ -12,7 +12,7 @@ use tpir_protocol::deployment::{Deployment, EditorConfig};
 use crate::fixture::{Fixture, get_repository_path};
 
 /// Stops the nodes that `--start` started in this directory.
-struct NodesGuard(PathBuf);
+pub struct NodesGuard(pub PathBuf);
 
 impl Drop for NodesGuard {
     fn drop(&mut self) {
@@ -60,7 +60,7 @@ pub fn send_descriptor(fixture: &Fixture, id: u8) {
     fixture.write_file(&format!("owner/descriptors/{id}.toml"), descriptor);
 }
 
-fn send_deployment(fixture: &Fixture, id: u8) {
+pub fn send_deployment(fixture: &Fixture, id: u8) {
     fixture.write_file(&format!("{id}/deployment.toml"), fixture.read_file("owner/keys/deployment.toml"));
 }
 
@@ -192,7 +192,8 @@ fn an_update_changes_only_what_the_file_changes() {
     // The descriptor now has a third endpoint.
     let old_deployment = fixture.read_file("1/deployment.toml");
     send_descriptor(&fixture, 1);
-    fixture.assert_usage_error(owner_command, "operator 1 has a new descriptor; if that is intended");
+    fixture.assert_usage_error(owner_command, "operator 1 has a new descriptor (name");
+    fixture.assert_usage_error(owner_command, "; if that is intended");
     replace_in_file(&fixture, "owner/owner.toml", "p4.owner", "p5.owner");
     replace_in_file(&fixture, "owner/owner.toml", "https://relay-b", "https://relay-c");
     fixture.run_command(&format!("{owner_command} --root-key owner/keys/root.key"));
@@ -347,6 +348,48 @@ fn a_remaining_publisher_keeps_its_directory() {
 }
 
 #[test]
+fn a_publisher_keeps_its_name_if_no_address_changes_and_no_step_deletes_its_history() {
+    let fixture = apply_examples();
+    let (command, path) = ("owner apply owner/owner.toml", "owner/owner.toml");
+    let [old, renamed] = ["{ address = \"p0.", "{ name = 'north', address = \"p0."];
+    assert_refused(&fixture, command, path, [old, renamed, "would change from publisher-0 to north"]);
+    replace_in_file(&fixture, path, old, &renamed.replace("p0", "p5"));
+    let stderr = String::from_utf8(fixture.assert_exit_code(command, 0).stderr).unwrap();
+    assert!(stderr.contains("only copy of the edit history") && !stderr.contains("delete"), "{stderr}");
+}
+
+#[test]
+fn a_chain_whose_leaf_lacks_a_final_newline_keeps_its_other_certificates() {
+    let fixture = apply_examples();
+    let [leaf, intermediate] = ["1/fullchain.pem", "2/fullchain.pem"].map(|path| fixture.read_file(path));
+    for separator in ["", " ", "\u{feff}"] {
+        fixture.write_file("1/fullchain.pem", [leaf.trim_end(), separator, &intermediate].concat());
+        fixture.run_command("operator apply 1/operator.toml");
+        assert_eq!(fixture.read_file("1/nodes/scan-a/public.crt"), leaf.clone() + &intermediate);
+    }
+}
+
+#[test]
+fn a_revoked_certificate_is_replaced() {
+    let fixture = apply_examples();
+    for path in ["owner/nodes/relay-b/node.crt", "1/nodes/mirror/node.crt"] {
+        fixture.run_command(&format!("owner revoke-certificate --keys owner/keys {path}"));
+    }
+    assert_eq!(list_results(&fixture, "owner apply owner/owner.toml"), "updated: ".repeat(6) + "new");
+    send_deployment(&fixture, 1);
+    assert_eq!(list_results(&fixture, "operator apply 1/operator.toml"), "new updated: updated:");
+}
+
+#[test]
+fn a_signing_key_that_no_root_document_names_reaches_no_publisher() {
+    let fixture = apply_examples();
+    let (path, other_key) = ("owner/keys/signing.key", "1".repeat(64));
+    let valid_key = fixture.read_file(path);
+    let mistake = [&*valid_key, &other_key, "is no valid signing key of root document 1"];
+    assert_refused(&fixture, "owner apply owner/owner.toml", path, mistake);
+}
+
+#[test]
 fn node_create_requires_a_public_certificate_behind_a_browser_url() {
     let fixture = apply_examples();
     let command = "node create scan --keys 1/keys --deployment 1/deployment.toml --listen 0.0.0.0:443 \
@@ -400,6 +443,10 @@ fn a_mistake_in_an_operators_file_is_refused_with_its_cause() {
         ],
         [name, "name = 'scan-a'", "two nodes have the name"],
         [name, &add_setting("node.plaintext_listen = '0.0.0.0:8080'"), "must be a loopback address"],
+        [name, &add_setting("node.log_filter = 'tpir=verbose'"), "invalid log_filter"],
+        [name, &add_setting("node.plaintext_listen = '127.0.0.1:9702'"), "share a port"],
+        [name, &add_setting("node.plaintext_listen = '127.0.0.1:443'"), "0.0.0.0:443 and 127.0.0.1:443 share a port"],
+        ["[mirror]", "[mirror]\nhigh_water_mark_file = '/var/lib/tpir/mirror/mark'", "is inside data_directory"],
         [name, "name = '../keys'", "must consist of ASCII letters"],
         [name, &add_setting("scan.threads = 1"), "scan_servers[1]: unknown field `threads`"],
         [name, &add_setting("scan.kernel = 'avx3'"), "kernel \"avx3\" is unknown"],
@@ -446,6 +493,8 @@ fn a_mistake_in_the_owners_file_is_refused_with_its_cause() {
             ["127.0.0.1/32", "10.0.2.0/24", "Add 127.0.0.1/32 to `relay.proxy.networks`"],
             ["127.0.0.1:8080", "[::1]:8080", "Add ::1/128 to `relay.proxy.networks`"],
             ["relay-b.owner.example", "relay-a.owner.example/", "relay-a has the url of another relay"],
+            ["X-Forwarded-For", "X-Forwarded-For:", "is not a header name"],
+            ["[\"127.0.0.1/32\"]", "[]", "must list at least one network"],
             ["descriptors/7.toml", "descriptors/6.toml", "one descriptor for each operator"],
         ] {
             assert_refused(&fixture, command, path, mistake);

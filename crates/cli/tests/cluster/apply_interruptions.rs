@@ -95,3 +95,18 @@ fn a_repeated_update_completes_the_client_files_and_names_every_step() {
         assert_eq!(list_results(&fixture, OWNER_COMMAND), ["unchanged"; 7].join(" "));
     });
 }
+
+#[test]
+fn an_interrupted_rotation_leaves_the_publishers_the_newest_valid_key() {
+    let fixture = apply_examples();
+    let library_path = fixture.compile_library("kill_at_rename.c");
+    for rename_number in 1..=6 {
+        let mut rotation = fixture.create_command("owner rotate-signing-key --keys owner/keys");
+        rotation.env("LD_PRELOAD", &library_path).env("TPIR_TEST_RENAME_NUMBER", rename_number.to_string());
+        assert!(!rotation.output().unwrap().status.success() || rename_number > 3);
+        fixture.run_command("owner apply owner/owner.toml");
+        let deployment: Deployment = toml::from_str(&fixture.read_file("owner/keys/deployment.toml")).unwrap();
+        let key = tpir_publisher::load_signing_key(&fixture.get_path("owner/nodes/publisher-0/signing.key")).unwrap();
+        assert_eq!(deployment.verify_root().unwrap().delegations.last().unwrap().key, (&key).into());
+    }
+}

@@ -13,6 +13,7 @@ use tpir_fixtures::{fetch_http, wait_until};
 use crate::fixture::{ChildGuard, Fixture, get_repository_path};
 
 const METRICS_PORT_OFFSET: u16 = 40;
+const PAGE_CLAIM_NAME: &str = "page";
 /// As docs/deployment.md sets it.
 const DATA_DIRECTORY: &str = "/var/lib/tpir/data";
 
@@ -20,6 +21,8 @@ struct Pod {
     /// The pod's only container.
     container: Value,
     root: PathBuf,
+    /// The mount points of the volumes that end with the pod.
+    ephemeral_paths: Vec<PathBuf>,
 }
 
 impl Pod {
@@ -27,6 +30,7 @@ impl Pod {
     fn new(fixture: &Fixture, workload: &Value, nodes_directory: &str) -> Self {
         let (pod, name) = (&workload["spec"]["template"]["spec"], workload["metadata"]["name"].as_str().unwrap());
         let (container, root) = (pod["containers"][0].clone(), fixture.get_path(name));
+        let mut ephemeral_paths = Vec::new();
         for mount in container["volumeMounts"].as_array().unwrap() {
             let path = PathBuf::from(format!("{}{}", root.display(), mount["mountPath"].as_str().unwrap()));
             fs::create_dir_all(&path).unwrap();
@@ -37,6 +41,11 @@ impl Pod {
                 fs::create_dir(path.join("lost+found")).unwrap();
                 continue;
             };
+            ephemeral_paths.extend(volume["emptyDir"].is_object().then(|| path.clone()));
+            if volume["persistentVolumeClaim"]["claimName"] == PAGE_CLAIM_NAME {
+                assert_eq!(mount["subPath"], "site");
+                fs::write(path.join("index.html"), "<body>").unwrap();
+            }
             let Some(secret_name) = volume["secret"]["secretName"].as_str() else { continue };
             for (file, bytes) in read_files(&fixture.get_path(nodes_directory).join(secret_name)) {
                 let text = String::from_utf8(bytes).unwrap();
@@ -44,7 +53,7 @@ impl Pod {
                 fs::write(path.join(file.file_name().unwrap()), text).unwrap();
             }
         }
-        Self { container, root }
+        Self { container, root, ephemeral_paths }
     }
 
     /// Returns `tpir` with only the container's environment.
@@ -59,7 +68,11 @@ impl Pod {
         command
     }
 
+    /// Stands for a new pod.
     fn spawn_node(&self) -> ChildGuard {
+        for path in &self.ephemeral_paths {
+            fs::remove_dir_all(path).and_then(|()| fs::create_dir(path)).unwrap();
+        }
         let arguments = self.container["args"].as_array().unwrap().iter().map(|argument| argument.as_str().unwrap());
         let log = fs::File::create(self.root.with_extension("log")).unwrap();
         ChildGuard(self.create_command(arguments).stderr(log).spawn().unwrap())
@@ -92,8 +105,17 @@ fn render_pods(fixture: &Fixture, release: &str, nodes: Value) -> Vec<Pod> {
     let output = Command::new("yq").arg("--output-format=json").stdin(helm.stdout.take().unwrap()).output().unwrap();
     assert!(helm.wait().unwrap().success() && output.status.success(), "{output:?}");
     let resources = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().map(Result::unwrap);
-    let workloads = resources.filter(|resource| resource["spec"]["template"].is_object());
-    workloads.map(|workload| Pod::new(fixture, &workload, &format!("{release}/nodes"))).collect()
+    let (workloads, others): (Vec<_>, Vec<_>) =
+        resources.partition(|resource| resource["spec"]["template"].is_object());
+    for volume in
+        workloads.iter().flat_map(|workload| workload["spec"]["template"]["spec"]["volumes"].as_array().unwrap())
+    {
+        let name = &volume["persistentVolumeClaim"]["claimName"];
+        let is_claim =
+            |resource: &Value| resource["kind"] == "PersistentVolumeClaim" && resource["metadata"]["name"] == *name;
+        assert!(name.is_null() || name == PAGE_CLAIM_NAME || others.iter().any(is_claim), "{volume}");
+    }
+    workloads.iter().map(|workload| Pod::new(fixture, workload, &format!("{release}/nodes"))).collect()
 }
 
 #[test]
@@ -105,7 +127,9 @@ fn helm_renders_pods_that_serve_drain_and_restart_on_their_volumes() {
         let [address, metrics] = [0, METRICS_PORT_OFFSET].map(|offset| fixture.ports.get_address(port_index + offset));
         let keys = match role {
             "scan" => format!("name = 'scan', address = '{address}', scan.thread_count = 1"),
-            "relay" => format!("name = 'relay', url = 'https://{address}', needs_public_certificate = false"),
+            "relay" => format!(
+                "name = 'relay', url = 'https://{address}', needs_public_certificate = false, relay.page_directory = 'site'"
+            ),
             _ => format!("address = '{address}', data_directory = '{DATA_DIRECTORY}'"),
         };
         let values = json!({ "role": role, "port": address.port(), "metricsPort": metrics.port() });
@@ -129,6 +153,7 @@ fn helm_renders_pods_that_serve_drain_and_restart_on_their_volumes() {
     fixture.write_file("owner/owner.toml", text);
     fixture.run_command("owner apply owner/owner.toml");
     let mut nodes = json!({ "relay": relay.1 });
+    nodes["relay"]["pageVolume"] = json!({ "persistentVolumeClaim": { "claimName": PAGE_CLAIM_NAME } });
     for (index, (_, values)) in publishers.into_iter().enumerate() {
         nodes[format!("publisher-{index}")] = values;
     }
@@ -155,7 +180,12 @@ fn helm_renders_pods_that_serve_drain_and_restart_on_their_volumes() {
             wait_until(&format!("{} is ready", pod.root.display()), || pod.passes_probe("readinessProbe"));
             assert!(pod.passes_probe("livenessProbe"));
         }
-        let version = *version.get_or_insert_with(|| fixture.put_value("new", b"value"));
+        let version = *version.get_or_insert_with(|| {
+            fixture.run_command("owner suspend 3 --config owner/nodes/publisher-0/config.toml");
+            fixture.put_value("new", b"value")
+        });
+        let advice = crate::revocation::fetch_advice(&fixture.load_client_config().operators[0]);
+        assert!(advice.contains("suspect=3"), "{advice}");
         assert_eq!(fixture.get_value("new", version), b"value");
         for (pod, child) in pods.iter().zip(&children) {
             kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();

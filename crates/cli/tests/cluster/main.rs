@@ -1,6 +1,7 @@
 //! The `tpir` binary end to end, with every node in its own process.
 
 mod admission;
+mod alerts;
 mod apply;
 mod apply_interruptions;
 mod bad_input;
@@ -26,6 +27,7 @@ mod load;
 mod lookups;
 mod migration;
 mod monitoring;
+mod operator_files;
 mod privacy;
 mod probe;
 mod publisher_processes;
@@ -38,6 +40,7 @@ mod relayout;
 mod retirement;
 mod reverts;
 mod revocation;
+mod rival_roots;
 mod root_readers;
 mod row_width;
 mod runbook;
@@ -50,6 +53,7 @@ mod slow_disks;
 mod stale_names;
 mod status;
 mod status_paths;
+mod total_loss;
 mod unread_log;
 mod unreadable_sector;
 mod upgrade;

@@ -10,7 +10,7 @@ use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_pa
 const STATUS_COMMAND: &str = "status --config client.toml --editor-config editor.toml";
 
 /// Waits until `tpir status` exits with `expected_code` and prints `expected_text`.
-fn wait_for_status(fixture: &Fixture, expected_code: i32, expected_text: &str) {
+pub fn wait_for_status(fixture: &Fixture, expected_code: i32, expected_text: &str) {
     wait_until(&format!("status exits with {expected_code} and prints {expected_text:?}"), || {
         let output = fixture.create_command(STATUS_COMMAND).output().unwrap();
         output.status.code() == Some(expected_code) && String::from_utf8(output.stdout).unwrap().contains(expected_text)

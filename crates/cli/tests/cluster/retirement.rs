@@ -22,7 +22,7 @@ fn is_publisher(process: &Process) -> bool {
 }
 
 /// Appends empty versions with the key in `retired.key` to the table in `data_directory`, up to `min_version`.
-fn append_forged_versions(fixture: &Fixture, deployment: &Deployment, data_directory: &Path, min_version: u64) {
+pub fn append_forged_versions(fixture: &Fixture, deployment: &Deployment, data_directory: &Path, min_version: u64) {
     let signer = ManifestSigner::new(tpir_publisher::load_signing_key(&fixture.get_path("retired.key")).unwrap());
     let store = Store::open(data_directory, deployment.create_verifier()).unwrap();
     while let Some(view) = store.get_view().ok().filter(|view| view.get_position().version < min_version) {
@@ -62,7 +62,7 @@ fn create_forged_table() -> Fixture {
     fixture
 }
 
-fn wait_for_mirror(fixture: &Fixture, name: &str, version: u64) {
+pub fn wait_for_mirror(fixture: &Fixture, name: &str, version: u64) {
     let address = crate::fixture::get_metrics_address(&fixture.find_process(name));
     wait_until("the mirror has the version", || {
         tpir_fixtures::fetch_metric(address, "tpir_mirror_version") >= Some(version as f64)

@@ -8,7 +8,7 @@ use tpir_deploy::Role;
 use tpir_fixtures::files::copy_directory;
 use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::advice::ADVICE_HEADER;
-use tpir_protocol::deployment::EditorConfig;
+use tpir_protocol::deployment::{EditorConfig, OperatorDescriptor};
 use tpir_protocol::lookup::HEAD_PATH;
 use tpir_transport::{
     HttpClient, Identity, IdentityFiles, NetError, TlsClientConfig, hash_certificate_key, load_certificate,
@@ -44,11 +44,15 @@ fn fetch_advice_after_start(fixture: &Fixture) -> (String, Option<f64>) {
     let operator = &load_deployment(fixture).operators[0];
     wait_until("the scan server listens", || std::net::TcpStream::connect(&operator.endpoints[0]).is_ok());
     let serial = fetch_metric(get_metrics_address(&fixture.find_process(SCAN_SERVER)), "tpir_root_serial");
+    (fetch_advice(operator), serial)
+}
+
+pub fn fetch_advice(operator: &OperatorDescriptor) -> String {
     let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None).unwrap();
     let client = HttpClient::new(&operator.endpoints[0], &tls);
     let request = axum::http::Request::post(HEAD_PATH).body(Bytes::new()).unwrap();
     let reply = tokio::runtime::Runtime::new().unwrap().block_on(client.send(request)).unwrap();
-    (reply.headers()[ADVICE_HEADER].to_str().unwrap().into(), serial)
+    reply.headers()[ADVICE_HEADER].to_str().unwrap().into()
 }
 
 #[test]
@@ -177,4 +181,22 @@ fn a_mirror_applies_a_revocation_that_it_cannot_store() {
     let publication = runtime.block_on(tpir_deploy::publish_root(&fixture.get_path("keys/owner"), false)).unwrap();
     assert!(publication.nodes.iter().any(|(address, result)| *address == operator.mirror_address && result.is_err()));
     wait_until("the key is refused", || !is_accepted());
+}
+
+#[test]
+fn publish_neither_counts_nor_believes_a_revoked_node() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.run_command("owner revoke-certificate --keys keys/owner scan-7-r0-s0/node.crt");
+    let table = String::from_utf8(fixture.run_command("owner publish --keys keys/owner")).unwrap();
+    let address = &load_deployment(&fixture).operators[6].endpoints[0];
+    let row = table.lines().find(|line| line.starts_with(address.as_str())).unwrap();
+    assert!(row.contains("certificate is revoked"), "{table}");
+    let metrics_address = get_metrics_address(&fixture.find_process("scan-7-r0-s0"));
+    assert_eq!(fetch_metric(metrics_address, "tpir_certificate_revoked"), Some(1.0));
+
+    // Only the revoked server still serves a version of the key that is retired.
+    fixture.stop_processes(Signal::KILL, |process| process.role == Role::Scan && process.name != "scan-7-r0-s0");
+    fixture.run_command("owner rotate-signing-key --keys keys/owner");
+    fixture.run_command("owner retire-signing-keys --keys keys/owner --last-version 1000");
+    fixture.run_command("owner publish --keys keys/owner");
 }

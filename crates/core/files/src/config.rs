@@ -56,9 +56,14 @@ pub fn normalize_line_endings(text: &str) -> String {
 }
 
 /// Reads a file of keys or certificates without its byte order marks, of which concatenated files can have several. A PEM
-/// parser would skip the block after each. Text between the blocks may have any encoding.
+/// parser would skip the block after each, and also one that starts on the last line of a file without a final newline.
+/// Text between the blocks may have any encoding.
 pub fn read_key_file(path: &Path) -> std::io::Result<String> {
-    Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', ""))
+    let text = String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "");
+    let separate_blocks = |line: &str| {
+        if line.starts_with("-----END ") { line.replace("-----BEGIN ", "\n-----BEGIN ") } else { line.into() }
+    };
+    Ok(text.split_inclusive('\n').map(separate_blocks).collect())
 }
 
 fn resolve_all_paths<T: ResolvePaths>(mut config: T, path: &Path) -> T {

@@ -35,6 +35,8 @@ pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
 pub const DETECTS_COPIES_HEADER: &str = "tpir-detects-copies";
 /// Carries [`HeadReply::group`], encoded like a message, in hexadecimal.
 pub const GROUP_HEADER: &str = "tpir-publisher-group";
+/// Carries [`HeadReply::group_members`] in the same way.
+pub const GROUP_MEMBERS_HEADER: &str = "tpir-publisher-group-members";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
@@ -96,6 +98,17 @@ pub struct HeadReply {
     /// A publisher's Raft group. Mirrors send none.
     #[serde(skip)]
     pub group: Option<GroupDescription>,
+    /// The replicas of `group`, by index. Empty for a mirror, and for a publisher of release 0.4.0.
+    #[serde(skip)]
+    pub group_members: Vec<GroupMember>,
+}
+
+/// A replica as another one sees it. A mirror may not reach its address.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupMember {
+    pub address: String,
+    /// The replica at `address` has stated the same [`GroupDescription`] as the sender.
+    pub has_joined: bool,
 }
 
 /// Summarises the `publishers` in a replica's deployment file.

@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 use tpir_protocol::bulk_share::BULK_SHARE_HEADER;
 use tpir_protocol::replication::{
     ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion,
-    EvidenceReply, GROUP_HEADER, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES,
-    SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    EvidenceReply, GROUP_HEADER, GROUP_MEMBERS_HEADER, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES,
+    MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
@@ -235,7 +235,8 @@ impl SourceClient {
         let acknowledgment =
             headers.get(ACKNOWLEDGMENT_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
         let group = headers.get(GROUP_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
-        let reply = HeadReply { acknowledgment, group, ..decode(&body)? };
+        let members = headers.get(GROUP_MEMBERS_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
+        let reply = HeadReply { acknowledgment, group, group_members: members.unwrap_or_default(), ..decode(&body)? };
         *self.token.lock() = Some(reply.token);
         Ok(reply)
     }

@@ -1,6 +1,7 @@
 //! A node's certificates and the server side of the TLS handshake.
 
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use prometheus_client::metrics::gauge::Gauge;
@@ -52,6 +53,8 @@ pub(crate) struct Certificates {
     pub own_identity: PeerIdentity,
     /// The earliest expiry of the loaded certificates, in seconds since the Unix epoch.
     pub expiry_timestamp: Gauge,
+    /// The expiry of the certificate of `identity` alone.
+    pub node_expiry_timestamp: Gauge,
     revocations: Revocations,
     public_identity: Option<Identity>,
     verifier: PeerVerifier,
@@ -83,6 +86,7 @@ impl Certificates {
                 .map(|relay_verifier| build_server_config(&identity, relay_verifier, &[LINK_PROTOCOL]))
                 .transpose()?,
             expiry_timestamp: Gauge::default(),
+            node_expiry_timestamp: Gauge::default(),
             identity,
             own_identity,
             revocations,
@@ -135,22 +139,34 @@ impl Certificates {
         Ok(Some((stream, access)))
     }
 
-    pub async fn wait_until_revoked(&self, PeerKey(key): PeerKey) {
-        self.revocations.wait_until_revoked(&key).await;
+    /// Completes once a handshake would refuse the peer with `key`, whose certificate expires at `expiry_timestamp`.
+    pub async fn wait_until_invalid(&self, PeerKey(key): PeerKey, expiry_timestamp: i64) {
+        // A certificate is still valid during the second of its expiry.
+        let end = Duration::from_secs(expiry_timestamp.max(0).unsigned_abs() + 1);
+        let remaining_duration = end.saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
+        _ = tokio::time::timeout(remaining_duration, self.revocations.wait_until_revoked(&key)).await;
+    }
+
+    pub fn is_own_key_revoked(&self) -> bool {
+        hash_certificate_key(&self.identity.get_leaf_certificate()).is_ok_and(|key| self.revocations.contains(&key))
     }
 
     fn update_expiry_timestamp(&self) -> Result<()> {
-        let mut earliest = i64::MAX;
-        for identity in std::iter::once(&self.identity).chain(&self.public_identity) {
-            earliest = earliest.min(parse_validity(&identity.get_leaf_certificate())?.not_after.timestamp());
-        }
-        self.expiry_timestamp.set(earliest);
+        let get_expiry = |identity: &Identity| get_expiry_timestamp(&identity.get_leaf_certificate());
+        let node_expiry = get_expiry(&self.identity)?;
+        self.node_expiry_timestamp.set(node_expiry);
+        self.expiry_timestamp.set(self.public_identity.as_ref().map_or(Ok(i64::MAX), get_expiry)?.min(node_expiry));
         Ok(())
     }
 }
 
 pub fn has_certificate_expired(certificate: &CertificateDer) -> Result<bool> {
     Ok(parse_validity(certificate)?.not_after < ASN1Time::now())
+}
+
+/// Returns seconds since the Unix epoch.
+pub(crate) fn get_expiry_timestamp(certificate: &CertificateDer) -> Result<i64> {
+    Ok(parse_validity(certificate)?.not_after.timestamp())
 }
 
 fn check_validity_period(certificate: &CertificateDer) -> Result<()> {

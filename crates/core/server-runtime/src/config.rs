@@ -76,11 +76,26 @@ impl Default for Limits {
 }
 
 impl NodeConfig {
-    pub fn check_plaintext_listener(&self) -> anyhow::Result<()> {
+    /// Fails for a setting with which the node would start on no host.
+    pub fn check_settings(&self) -> anyhow::Result<()> {
+        crate::logging::parse_log_filter(self)?;
+        let listeners = self.list_listeners();
+        for (index, first) in listeners.iter().enumerate() {
+            for second in &listeners[index + 1..] {
+                anyhow::ensure!(
+                    !do_listeners_overlap(*first, *second),
+                    "the listeners {first} and {second} share a port"
+                );
+            }
+        }
         if let Some(address) = self.plaintext_listen {
             anyhow::ensure!(address.ip().is_loopback(), "plaintext_listen must be a loopback address, got {address}");
         }
         Ok(())
+    }
+
+    pub fn list_listeners(&self) -> Vec<SocketAddr> {
+        [Some(self.listen), self.metrics_listen, self.plaintext_listen].into_iter().flatten().collect()
     }
 
     /// Returns a configuration with every optional setting at its default.
@@ -108,6 +123,14 @@ impl ResolvePaths for NodeConfig {
             public_identity.resolve_paths(base_directory);
         }
     }
+}
+
+/// Returns whether no host can bind both addresses. The system chooses a free port in place of port 0.
+pub fn do_listeners_overlap(first: SocketAddr, second: SocketAddr) -> bool {
+    let has_wildcard = first.ip().is_unspecified() || second.ip().is_unspecified();
+    first.port() == second.port()
+        && first.port() != 0
+        && (first.ip() == second.ip() || has_wildcard && first.is_ipv4() == second.is_ipv4())
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

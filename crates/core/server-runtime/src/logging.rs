@@ -74,9 +74,13 @@ pub fn install_panic_hook() {
     }));
 }
 
-pub(crate) fn initialize_logging(config: &NodeConfig) -> Result<()> {
+pub(crate) fn parse_log_filter(config: &NodeConfig) -> Result<Targets> {
     let filter = config.log_filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER);
-    let targets: Targets = filter.parse().with_context(|| format!("invalid log_filter {filter:?}"))?;
+    filter.parse().with_context(|| format!("invalid log_filter {filter:?}"))
+}
+
+pub(crate) fn initialize_logging(config: &NodeConfig) -> Result<()> {
+    let targets = parse_log_filter(config)?;
     let layer = tracing_subscriber::fmt::layer().with_writer(|| QueueWriter).log_internal_errors(false);
     let layer = match config.log_format {
         LogFormat::Json => layer.json().flatten_event(true).with_current_span(false).with_span_list(false).boxed(),

@@ -30,6 +30,7 @@ pub(crate) struct Monitoring {
     pub connection_metrics: ConnectionMetrics,
     pub load_controller: Arc<Mutex<LoadController>>,
     pub egress: Arc<Egress>,
+    pub certificate_revoked: Gauge,
     admitted_fraction: Gauge<f64, AtomicU64>,
     queue_delay: Gauge<f64, AtomicU64>,
     cpu_time: Counter<f64, AtomicU64>,
@@ -77,6 +78,12 @@ impl Monitoring {
             write_timeouts,
         );
         registry.register("tls_handshake_failures", "TLS handshakes that failed or timed out", handshake_failures);
+        let certificate_revoked = Gauge::default();
+        registry.register(
+            "certificate_revoked",
+            "1 if the root document revokes this node's key",
+            certificate_revoked.clone(),
+        );
         let admitted_fraction = Gauge::default();
         registry.register("admitted_ratio", "Share of new lookups and connections admitted", admitted_fraction.clone());
         let (queue_delay, cpu_time, core_count) = (Gauge::default(), Counter::default(), <Gauge>::default());
@@ -92,6 +99,7 @@ impl Monitoring {
             connection_metrics,
             load_controller,
             egress: Arc::default(),
+            certificate_revoked,
             admitted_fraction,
             queue_delay,
             cpu_time,

@@ -43,7 +43,7 @@ async fn wait_for_free_addresses(config: &NodeConfig) {
         let result = socket.and_then(|socket| socket.set_reuseaddr(true).and_then(|()| socket.bind(address)));
         result.is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
     };
-    while [Some(config.listen), config.plaintext_listen, config.metrics_listen].into_iter().flatten().any(is_in_use) {
+    while config.list_listeners().into_iter().any(is_in_use) {
         tokio::time::sleep(ADDRESS_POLL_INTERVAL).await;
     }
 }
@@ -69,7 +69,7 @@ impl Node {
     /// listener. `role` labels the metrics. The node is not ready until [`Node::set_readiness_check`] is called.
     pub async fn start(role: &'static str, config: &NodeConfig) -> Result<Self> {
         logging::initialize_logging(config)?;
-        config.check_plaintext_listener()?;
+        config.check_settings()?;
         let deployment: Deployment = tpir_files::load_toml(&config.deployment_file)?;
         let root = Arc::new(RootState::new(&deployment)?);
         let certificates = Arc::new(Certificates::load(config, &deployment, root.revocations.clone())?);
@@ -148,7 +148,9 @@ impl Node {
     ) -> Result<()> {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
-        let router = router.merge(self.0.root.clone().build_router()).merge(crate::build_info::build_release_router());
+        let router = router
+            .merge(self.0.root.clone().build_router(certificates.own_identity))
+            .merge(crate::build_info::build_release_router());
         let metrics = &monitoring.connection_metrics;
         let max_connections = compute_max_connections(&config.limits);
         let mut service =
@@ -199,21 +201,30 @@ impl Node {
     pub fn follow_root_durably(&self, mark_path: &Path) -> Result<()> {
         self.0.root.attach_file(mark_path.with_added_extension("root"))?;
         let Deployment { publishers, operators, .. } = self.deployment();
-        let mirrors = operators.iter().map(|peer| self.create_operator_client(peer.id, &peer.mirror_address));
-        let publishers = publishers.iter().map(|address| self.create_owner_client(address));
-        publishers.chain(mirrors).for_each(|source| self.follow_root(source));
+        publishers.iter().for_each(|address| self.follow_root(PeerIdentity::Owner, self.create_owner_client(address)));
+        for peer in operators {
+            self.follow_root(
+                PeerIdentity::Operator(peer.id),
+                self.create_operator_client(peer.id, &peer.mirror_address),
+            );
+        }
         Ok(())
     }
 
-    /// Adopts the root documents that `source` learns, until shutdown.
-    pub fn follow_root(&self, source: HttpClient) {
-        self.spawn_root_poll(Arc::new(move || source.clone()), POLL_INTERVAL, u64::MAX);
+    /// Adopts the root documents that `source`, a node of `party`, learns, until shutdown.
+    pub fn follow_root(&self, party: PeerIdentity, source: HttpClient) {
+        self.spawn_root_poll(
+            RootSource { party, get_client: Arc::new(move || source.clone()) },
+            POLL_INTERVAL,
+            u64::MAX,
+        );
     }
 
     /// Adopts the root documents of the mirror that `get_mirror` returns. Also polls every publisher and mirror, less
     /// often, since that mirror may be down or may be the holder of a revoked key.
     pub fn follow_root_of_mirror(&self, get_mirror: impl Fn() -> HttpClient + Send + Sync + 'static) -> Result<()> {
-        self.spawn_root_poll(Arc::new(get_mirror), POLL_INTERVAL, u64::MAX);
+        let mirror = RootSource { party: self.own_identity(), get_client: Arc::new(get_mirror) };
+        self.spawn_root_poll(mirror, POLL_INTERVAL, u64::MAX);
         for source in self.0.root.create_anonymous_sources()? {
             self.spawn_root_poll(
                 source,
@@ -248,9 +259,9 @@ impl Node {
         &self.0.certificates.identity
     }
 
-    /// The check returns whether new connections fail because a certificate of this node has expired.
+    /// The check returns whether new connections fail because the node certificate has expired. Other nodes never see the public one.
     pub fn create_expiry_check(&self) -> Box<dyn Fn() -> bool + Send + Sync> {
-        let expiry_timestamp = self.0.certificates.expiry_timestamp.clone();
+        let expiry_timestamp = self.0.certificates.node_expiry_timestamp.clone();
         Box::new(move || expiry_timestamp.get() < std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64)
     }
 
@@ -298,8 +309,15 @@ impl Node {
     }
 
     /// Sets the function that decides `/readyz`. It also runs before each scrape of `/metrics`.
+    /// A node whose own key is revoked is never ready.
     pub fn set_readiness_check(&self, check: impl Fn() -> bool + Send + Sync + 'static) {
-        *self.0.monitoring.readiness_check.write() = Some(Box::new(check));
+        let (certificates, revoked_gauge) =
+            (self.0.certificates.clone(), self.0.monitoring.certificate_revoked.clone());
+        *self.0.monitoring.readiness_check.write() = Some(Box::new(move || {
+            let is_revoked = certificates.is_own_key_revoked();
+            revoked_gauge.set(is_revoked.into());
+            check() && !is_revoked
+        }));
     }
 
     /// Cancelled on SIGTERM or SIGINT. The node still serves for `drain_seconds`, and should direct clients elsewhere.

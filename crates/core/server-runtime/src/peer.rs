@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustls::RootCertStore;
@@ -12,6 +13,8 @@ use tpir_pir::OperatorId;
 use tpir_protocol::deployment::Deployment;
 use tpir_transport::KeyHash;
 use tpir_transport::tls::{get_crypto_provider, parse_authority};
+
+use crate::certificates::get_expiry_timestamp;
 
 /// The sender of a request, as proven by mutual TLS. Present as an extension on every request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +76,16 @@ impl PeerVerifier {
 
     /// Returns the organisation whose CA signed `certificate` directly.
     pub fn identify_issuer(&self, certificate: &CertificateDer) -> Result<PeerIdentity> {
-        let now = UnixTime::now();
+        self.identify_issuer_at(certificate, UnixTime::now())
+    }
+
+    /// Like [`Self::identify_issuer`], but ignores the validity period of `certificate`.
+    pub fn identify_issuer_at_expiry(&self, certificate: &CertificateDer) -> Result<PeerIdentity> {
+        let expiry = Duration::from_secs(get_expiry_timestamp(certificate)?.try_into()?);
+        self.identify_issuer_at(certificate, UnixTime::since_unix_epoch(expiry))
+    }
+
+    fn identify_issuer_at(&self, certificate: &CertificateDer, now: UnixTime) -> Result<PeerIdentity> {
         self.verifiers
             .iter()
             .find(|(_, verifier)| verifier.verify_client_cert(certificate, &[], now).is_ok())

@@ -14,17 +14,20 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tpir_files::{DEFAULT_MODE, replace_file};
+use tpir_pir::OperatorId;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{StorageFormat, decode, encode};
 use tpir_table::{ManifestVerifier, RootChain, RootDocument, TableError};
 use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
 
+use crate::PeerIdentity;
 use crate::cache_file::CacheFile;
+use crate::root_reports::{MIN_OPERATOR_COUNT, RootReports, Tally, count_operators};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,13 +36,24 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Of the [`RootUpdate`] in the root file.
 const FILE_FORMAT: StorageFormat = StorageFormat(2);
 
-/// Returns the current client of a node that is polled for root documents.
-pub(crate) type RootSource = Arc<dyn Fn() -> HttpClient + Send + Sync>;
+/// A node that is polled for root documents.
+#[derive(Clone)]
+pub(crate) struct RootSource {
+    pub party: PeerIdentity,
+    /// Returns the node's current client.
+    pub get_client: Arc<dyn Fn() -> HttpClient + Send + Sync>,
+}
 
 enum RootFile {
     /// An update is rejected if it cannot be written. A store keeps versions that only the update verifies.
     Required(PathBuf),
     Cache(CacheFile),
+}
+
+enum ReportOutcome {
+    Decided,
+    /// The report has a successor of the current document, which is not adopted yet.
+    Undecided,
 }
 
 pub struct RootState {
@@ -53,6 +67,11 @@ pub struct RootState {
     /// With whether its operators are the signed ones.
     update: Mutex<(RootUpdate, bool)>,
     sources: Mutex<Vec<RootSource>>,
+    /// `None` once the operators have confirmed the root key. Until then, no update is adopted on one sender's word.
+    reports: Mutex<Option<RootReports>>,
+    is_key_confirmed: SetOnce<()>,
+    /// Lets only one source at a time cause a poll of all sources.
+    refresh_permit: Semaphore,
     /// The content of the deployment file.
     deployment: Deployment,
     /// The newest document of the deployment file.
@@ -77,6 +96,9 @@ impl RootState {
             update: Mutex::new((update.clone(), false)),
             offer_permit: Arc::new(Semaphore::new(1)),
             sources: Mutex::default(),
+            reports: Mutex::new(Some(RootReports::default())),
+            is_key_confirmed: SetOnce::new(),
+            refresh_permit: Semaphore::new(1),
             deployment: deployment.clone(),
             configured: deployment.verify_root().context("cannot use the deployment file's root_chain")?,
         };
@@ -140,13 +162,15 @@ impl RootState {
     /// Each poll has a new connection, so a faulty node can send nothing between two polls.
     pub(crate) fn create_anonymous_sources(&self) -> Result<Vec<RootSource>> {
         let Deployment { publishers, owner_ca_certificate_pem, operators, .. } = &self.get_newest_deployment();
-        let groups =
-            operators.iter().map(|peer| (&peer.ca_certificate_pem, std::slice::from_ref(&peer.mirror_address)));
+        let groups = operators.iter().map(|peer| {
+            (PeerIdentity::Operator(peer.id), &peer.ca_certificate_pem, std::slice::from_ref(&peer.mirror_address))
+        });
+        let owner_group = (PeerIdentity::Owner, owner_ca_certificate_pem, &publishers[..]);
         let mut sources = Vec::<RootSource>::new();
-        for (ca_certificate_pem, addresses) in groups.chain([(owner_ca_certificate_pem, &publishers[..])]) {
+        for (party, ca_certificate_pem, addresses) in groups.chain([owner_group]) {
             let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
             for (address, tls) in addresses.iter().map(|address| (address.clone(), tls.clone())) {
-                sources.push(Arc::new(move || HttpClient::new(&address, &tls)));
+                sources.push(RootSource { party, get_client: Arc::new(move || HttpClient::new(&address, &tls)) });
             }
         }
         Ok(sources)
@@ -165,9 +189,9 @@ impl RootState {
         if self.verifier.get_root().serial > serial { self.update.lock().0.chain.clone() } else { RootChain::default() }
     }
 
-    pub(crate) fn build_router(self: Arc<Self>) -> Router {
+    pub(crate) fn build_router(self: Arc<Self>, own_identity: PeerIdentity) -> Router {
         let route = post(exchange_root).layer(DefaultBodyLimit::max(MAX_ROOT_MESSAGE_BYTES));
-        Router::new().route(ROOT_PATH, route).with_state(self)
+        Router::new().route(ROOT_PATH, route).with_state((self, own_identity))
     }
 
     /// Adopts every newer document that `source` learns. A poll ends once its client has received `max_received_bytes`.
@@ -182,14 +206,14 @@ impl RootState {
         self.poll_repeatedly(source, interval, max_received_bytes)
     }
 
-    async fn poll_repeatedly(self: Arc<Self>, get_source: RootSource, interval: Duration, max_received_bytes: u64) {
+    async fn poll_repeatedly(self: Arc<Self>, root_source: RootSource, interval: Duration, max_received_bytes: u64) {
         loop {
-            let source = get_source();
+            let source = (root_source.get_client)();
             let result = tokio::select! {
-                result = self.clone().poll_source(&source) => result,
+                result = self.clone().poll_source(root_source.party, &source) => result,
                 error = wait_for_excess_bytes(&source, max_received_bytes) => Err(error),
             };
-            if let Err(error) = result {
+            if let Err(error) = &result {
                 tracing::debug!(
                     source = source.address(),
                     error = format!("{error:#}"),
@@ -197,27 +221,129 @@ impl RootState {
                 );
             }
             drop(source);
+            if let Ok(ReportOutcome::Undecided) = result
+                && let Ok(_permit) = self.refresh_permit.try_acquire()
+            {
+                self.clone().refresh().await;
+            }
             sleep(interval).await;
         }
     }
 
-    /// Polls every source now. Returns when all have replied or failed, or after [`REFRESH_TIMEOUT`].
+    /// Polls every source now, and adopts the newest document. Waits for the sources at most [`REFRESH_TIMEOUT`].
     pub async fn refresh(self: Arc<Self>) {
-        let sources = Vec::from_iter(self.sources.lock().iter().map(|get_source| get_source()));
-        let polls = sources.iter().map(|source| self.clone().poll_source(source));
+        self.poll_all_sources().await;
+        _ = spawn_blocking(move || self.adopt_reported_updates(None, |_| true)).await;
+    }
+
+    async fn poll_all_sources(self: &Arc<Self>) {
+        let sources = Vec::from_iter(self.sources.lock().iter().map(|source| (source.party, (source.get_client)())));
+        let polls = sources.iter().map(|(party, client)| self.clone().poll_source(*party, client));
         let _ = timeout(REFRESH_TIMEOUT, join_all(polls)).await;
     }
 
-    async fn poll_source(self: Arc<Self>, source: &HttpClient) -> Result<()> {
-        let request = encode(&RootRequest { serial: self.verifier.get_root().serial, update: None });
+    async fn poll_source(self: Arc<Self>, party: PeerIdentity, source: &HttpClient) -> Result<ReportOutcome> {
+        let serial = self.verifier.get_root().serial;
+        let request = encode(&RootRequest { serial, update: None });
         let reply = timeout(POLL_TIMEOUT, source.post(ROOT_PATH, request.into(), MAX_ROOT_MESSAGE_BYTES)).await??;
-        let Some(update) = decode::<RootReply>(&reply)?.update else { return Ok(()) };
-        spawn_blocking(move || self.adopt_update(update)).await?
+        let reply: RootReply = decode(&reply)?;
+        // A node with an edited deployment file withholds its newer document, whose root key is then unknown.
+        if reply.update.is_none() && (reply.serial > serial || self.is_key_confirmed.initialized()) {
+            return Ok(ReportOutcome::Decided);
+        }
+        spawn_blocking(move || self.record_report(party, reply.update)).await?
+    }
+
+    /// Handles the update that a scan server of `operator` has sent on a relay link.
+    pub fn record_link_update(&self, operator: OperatorId, update: RootUpdate) -> Result<()> {
+        match self.record_report(PeerIdentity::Operator(operator), Some(update))? {
+            ReportOutcome::Decided => Ok(()),
+            ReportOutcome::Undecided => self.adopt_reported_updates(None, has_honest_operator),
+        }
+    }
+
+    /// Adopts `update` if the root key is confirmed, and otherwise counts it towards the confirmation. Blocks.
+    fn record_report(&self, party: PeerIdentity, update: Option<RootUpdate>) -> Result<ReportOutcome> {
+        let tally = self.reports.lock().as_mut().map(|reports| {
+            reports.record_report(party, update.clone());
+            reports.create_tally(&self.verifier.get_root(), None)
+        });
+        if let Some(tally) = tally {
+            let Some(root_key) = tally.find_confirmed_key() else {
+                let is_undecided = update.is_some() && tally.has_successor();
+                return Ok(if is_undecided { ReportOutcome::Undecided } else { ReportOutcome::Decided });
+            };
+            self.adopt_first_update(tally.into_updates(root_key))?;
+            let reports = self.reports.lock().take();
+            _ = self.is_key_confirmed.set(());
+            // A link sends each update once, and a minority may already hold a later rotation.
+            reports.into_iter().flat_map(RootReports::into_updates).for_each(|update| _ = self.adopt_update(update));
+        } else if let Some(update) = update {
+            self.adopt_update(update)?;
+        }
+        Ok(ReportOutcome::Decided)
+    }
+
+    /// While the root key is unconfirmed, adopts the successor that [`Tally::choose_root_key`] selects among the reports and
+    /// `offer`, provided that `has_enough_reports`. Otherwise adopts `offer`. Blocks.
+    fn adopt_reported_updates(
+        &self,
+        offer: Option<RootUpdate>,
+        has_enough_reports: impl FnOnce(&Tally) -> bool,
+    ) -> Result<()> {
+        let current = self.verifier.get_root();
+        let tally = self.reports.lock().as_ref().map(|reports| reports.create_tally(&current, offer.as_ref()));
+        let Some(tally) = tally else { return offer.map_or(Ok(()), |offer| self.adopt_update(offer)) };
+        if !tally.has_successor() {
+            return Ok(());
+        }
+        ensure!(
+            has_enough_reports(&tally),
+            "this node has not yet reached the others, which may know a newer root key"
+        );
+        let root_key = tally.choose_root_key().with_context(|| {
+            format!("this node has seen rival root documents, and waits for {MIN_OPERATOR_COUNT} operators to hold one")
+        })?;
+        self.adopt_first_update(tally.into_updates(root_key))
+    }
+
+    /// Stops at the first of `updates` that can be adopted. Returns the last error if there is none.
+    fn adopt_first_update(&self, updates: Vec<RootUpdate>) -> Result<()> {
+        let mut result = Ok(());
+        for update in updates {
+            result = self.adopt_update(update);
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Handles an update that anybody may have sent.
+    async fn adopt_offer(self: Arc<Self>, update: RootUpdate, own_identity: PeerIdentity) -> Result<()> {
+        // Until it has the permit, the offer ends with its request.
+        let (permit, current) = (self.offer_permit.clone().acquire_owned().await?, self.verifier.get_root());
+        let (successor, update, permit) = spawn_blocking(move || (update.verify(&current), update, permit)).await?;
+        if successor?.is_none() {
+            return Ok(());
+        }
+        if !self.is_key_confirmed.initialized() {
+            tokio::select! {
+                () = self.poll_all_sources() => {}
+                _ = self.is_key_confirmed.wait() => {}
+            }
+        }
+        let has_enough_reports = move |tally: &Tally| match own_identity {
+            // A relay has no source to poll, and a faulty operator's link may be its first.
+            PeerIdentity::Relay => has_honest_operator(tally),
+            _ => tally.iterate_parties().any(|party| party != own_identity),
+        };
+        spawn_blocking(move || (self.adopt_reported_updates(Some(update), has_enough_reports), permit).0).await?
     }
 
     /// Does nothing unless `update` is newer. Blocks if the node has a root file: the update is durable before it is applied,
     /// since the store may then keep versions that only it verifies.
-    pub fn adopt_update(&self, mut update: RootUpdate) -> Result<()> {
+    fn adopt_update(&self, mut update: RootUpdate) -> Result<()> {
         let file = self.file.lock();
         let Some(successors) = update.verify_chain(&self.verifier.get_root())? else { return Ok(()) };
         // Anybody can change the older documents of a chain. Readers and a restart need them, so the node keeps its own.
@@ -252,6 +378,10 @@ impl RootState {
     }
 }
 
+fn has_honest_operator(tally: &Tally) -> bool {
+    count_operators(tally.iterate_parties()) >= MIN_OPERATOR_COUNT
+}
+
 /// Frames outside the reply's body count towards no other limit.
 async fn wait_for_excess_bytes(client: &HttpClient, max_received_bytes: u64) -> anyhow::Error {
     while client.count_received_bytes() <= max_received_bytes {
@@ -260,13 +390,14 @@ async fn wait_for_excess_bytes(client: &HttpClient, max_received_bytes: u64) -> 
     anyhow::anyhow!("the source has sent more than {max_received_bytes} bytes")
 }
 
-async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Result<Vec<u8>, (StatusCode, String)> {
+async fn exchange_root(
+    State((state, own_identity)): State<(Arc<RootState>, PeerIdentity)>,
+    body: Bytes,
+) -> Result<Vec<u8>, (StatusCode, String)> {
     let exchange = async {
         let request: RootRequest = decode(&body)?;
         if let Some(update) = request.update {
-            // Until it has the permit, the offer ends with its request.
-            let (permit, state) = (state.offer_permit.clone().acquire_owned().await?, state.clone());
-            spawn_blocking(move || (state.adopt_update(update), permit).0).await??;
+            state.clone().adopt_offer(update, own_identity).await?;
         }
         let document = state.verifier.get_root();
         let (serial, document_hash) = (document.serial, document.compute_hash());

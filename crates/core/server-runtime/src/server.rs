@@ -16,7 +16,7 @@ use tokio_util::task::TaskTracker;
 use tpir_transport::tls::PEER_SERVER_NAME;
 use tpir_transport::{BufferedSocket, ClientId, SocketDriver, read_tcp_info};
 
-use crate::certificates::{Access, Certificates, ClientKind};
+use crate::certificates::{Access, Certificates, ClientKind, get_expiry_timestamp};
 use crate::client_limiter::{ConnectionReservation, LimitExceeded};
 use crate::connection::{CloseReason, HttpService};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
@@ -281,7 +281,10 @@ impl Server {
             return Ok(CloseReason::Rejected);
         };
         drop(peer_permit);
-        let revocation = access.get_peer_key().map(|key| self.certificates.wait_until_revoked(key));
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let peer = access.get_peer_key().zip(certificate.map(get_expiry_timestamp).transpose()?);
+        let revocation =
+            peer.map(|(key, expiry_timestamp)| Box::pin(self.certificates.wait_until_invalid(key, expiry_timestamp)));
         if revocation.is_some() {
             (client, *socket_permit) = (None, None);
             driver.set_egress(None);

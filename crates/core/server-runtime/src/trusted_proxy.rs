@@ -49,6 +49,12 @@ pub(crate) enum ClientSource {
     RequestHeader,
 }
 
+impl ProxyConfig {
+    pub fn check_settings(&self) -> Result<()> {
+        TrustedProxies::new(self).map(drop)
+    }
+}
+
 impl TrustedProxies {
     pub fn new(config: &ProxyConfig) -> Result<Self> {
         ensure!(!config.networks.is_empty(), "proxy.networks must list at least one network");

@@ -8,7 +8,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_server_runtime::has_certificate_expired;
-use tpir_transport::{Identity, IdentityFiles};
+use tpir_transport::{Identity, IdentityFiles, Revocations, hash_certificate_key};
 
 use super::Outcome;
 use super::node::NodePlan;
@@ -139,7 +139,7 @@ impl Directories {
         for entry in fs::read_dir(&self.nodes_directory)? {
             let path = entry?.path();
             if path.join(NODE_CONFIG).exists() && nodes.iter().all(|(process, _)| process.directory != path) {
-                next_steps.push(format!("The file does not list {}. Stop that node, and delete it.", path.display()));
+                next_steps.push(describe_unlisted_node(&path));
             }
         }
         ProgressMarker::new(&self.nodes_directory).remove()?;
@@ -165,7 +165,7 @@ impl Directories {
             let signing_key = read_text(&key_directory.join(SIGNING_KEY))?;
             has_new_settings |= update_file(SIGNING_KEY, &signing_key, FileMode::Secret)?;
         }
-        let mut has_new_certificate = !has_usable_certificate(directory, plan);
+        let mut has_new_certificate = !has_usable_certificate(directory, plan, &Revocations::from(&file.deployment));
         if has_new_certificate {
             let (host_names, validity_days) = (vec![plan.host.clone()], CertificateOptions::DEFAULT_VALIDITY_DAYS);
             renew_certificate(directory, &CertificateOptions { key_directory, host_names, validity_days })?;
@@ -184,6 +184,17 @@ impl Directories {
         ];
         Ok(changes.into_iter().find_map(|(applies, change)| applies.then_some(change)).unwrap_or(Change::None))
     }
+}
+
+/// Only a publisher's directory has a signing key.
+fn describe_unlisted_node(directory: &Path) -> String {
+    let step = if directory.join(SIGNING_KEY).exists() {
+        "Its data directory may hold the only copy of the edit history, so keep that until every listed publisher is \
+         ready and `tpir history` shows no gap. Follow \"Change the publisher group\" in the runbook."
+    } else {
+        "Stop that node. Keep this directory until its certificates are revoked or have expired."
+    };
+    format!("The file does not list {}. {step}", directory.display())
 }
 
 /// Returns whether `current` differs from `former` in more than what running nodes learn from a root document.
@@ -223,11 +234,12 @@ fn check_succession(present: &DeploymentFile, file: &DeploymentFile, directory: 
 }
 
 /// Only a relay is verified under its host.
-fn has_usable_certificate(directory: &Path, plan: &NodePlan) -> bool {
+fn has_usable_certificate(directory: &Path, plan: &NodePlan, revocations: &Revocations) -> bool {
     let files =
         IdentityFiles { certificate_file: directory.join(NODE_CERTIFICATE), key_file: directory.join(NODE_KEY) };
     Identity::load(&files).map(|identity| identity.get_leaf_certificate()).is_ok_and(|certificate| {
         has_certificate_expired(&certificate).is_ok_and(|has_expired| !has_expired)
+            && hash_certificate_key(&certificate).is_ok_and(|key| !revocations.contains(&key))
             && (plan.role != Role::Relay || is_valid_for_host(&certificate, &plan.host))
     })
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 use tpir_files::{ResolvePaths, parse_setting};
+use tpir_server_runtime::do_listeners_overlap;
 use tpir_transport::IdentityFiles;
 
 use super::public_certificate::PublicCertificate;
@@ -110,10 +111,7 @@ pub(super) fn plan_nodes<T>(
 
 /// Fails if two of `plans` have the same name, listen on the same port of one host, or if only one has a loopback host.
 pub(super) fn check_distinct_nodes(plans: &[NodePlan]) -> Result<()> {
-    let list_listeners = |plan: &NodePlan| {
-        let node = plan.config.get_node_config();
-        Vec::from_iter([Some(node.listen), node.metrics_listen, node.plaintext_listen].into_iter().flatten())
-    };
+    let list_listeners = |plan: &NodePlan| plan.config.get_node_config().list_listeners();
     for (index, plan) in plans.iter().enumerate() {
         for earlier in &plans[..index] {
             ensure!(earlier.name != plan.name, "two nodes have the name {:?}", plan.name);
@@ -127,7 +125,9 @@ pub(super) fn check_distinct_nodes(plans: &[NodePlan]) -> Result<()> {
             );
             // Relays on different hosts may share the URL of a load balancer.
             if earlier.host == plan.host && plan.role != Role::Relay {
-                let shared = list_listeners(plan).into_iter().find(|address| list_listeners(earlier).contains(address));
+                let shared = list_listeners(plan).into_iter().find(|&address| {
+                    list_listeners(earlier).into_iter().any(|other| do_listeners_overlap(address, other))
+                });
                 if let Some(address) = shared {
                     bail!("{} and {} both listen on {address} of {}", earlier.name, plan.name, plan.host);
                 }

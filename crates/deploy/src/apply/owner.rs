@@ -17,8 +17,10 @@ use crate::addresses::{check_separate_hosts, list_operator_parties, list_owner_h
 use crate::deployment_file::DeploymentFile;
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, NODE_CONFIG, ROOT_KEY};
 use crate::files::ProgressMarker;
-use crate::owner::{check_operator_ids, set_publishers, validate_deployment};
-use crate::root::write_derived_files;
+use crate::owner::{
+    check_descriptor_changes, check_operator_ids, describe_descriptor_change, set_publishers, validate_deployment,
+};
+use crate::root::{complete_signing_key_rotation, read_valid_signing_key, write_derived_files};
 use crate::{RoleOptions, RootSigner, create_owner, load_descriptor, set_relay_urls, update_deployment};
 
 /// Fewer replicas stop edits as soon as one of them is down.
@@ -162,7 +164,10 @@ fn update_keys(
         ..former.clone()
     })?;
     check_remaining_publishers(&directories.nodes_directory, plan, &former.publishers)?;
+    check_descriptor_changes(&former.operators, &plan.operators)?;
     let (key_directory, changes) = (&directories.key_directory, describe_operator_changes(plan, former));
+    complete_signing_key_rotation(key_directory, &former.verify_root()?)?;
+    read_valid_signing_key(key_directory, former)?;
     ensure!(changes.is_empty() || root_key_file.is_some(), "{changes}; if that is intended, sign it with --root-key");
     let signer = (!changes.is_empty()).then(|| RootSigner::open(key_directory, root_key_file)).transpose()?;
     directories.begin_update()?;
@@ -177,28 +182,24 @@ fn update_keys(
 
 /// Returns an empty string if `plan` has the operators of `former`.
 fn describe_operator_changes(plan: &OwnerPlan, former: &Deployment) -> String {
-    let changes = plan.operators.iter().zip(&former.operators).filter(|(new, old)| new != old).map(|(new, old)| {
-        let kind = if new.ca_certificate_pem == old.ca_certificate_pem { "a new descriptor" } else { "other keys" };
-        format!("operator {} has {kind}", new.id)
-    });
+    let changes =
+        plan.operators.iter().zip(&former.operators).filter_map(|(new, old)| describe_descriptor_change(old, new));
     Vec::from_iter(changes).join(", ")
 }
 
 /// Fails if a publisher that keeps its address gets another directory, whose name also locates its state on its host, or
 /// another index in a group of the same size, whose Raft state is kept.
 fn check_remaining_publishers(nodes_directory: &Path, plan: &OwnerPlan, former_addresses: &[String]) -> Result<()> {
-    if plan.publishers == former_addresses {
-        return Ok(());
-    }
     for (index, (address, node)) in plan.publishers.iter().zip(&plan.nodes).enumerate() {
         let Some(former_index) = former_addresses.iter().position(|former| former == address) else { continue };
         ensure!(
             index == former_index || plan.publishers.len() != former_addresses.len(),
             "the index of {address} in `publishers` would change from {former_index} to {index}; restore the order"
         );
-        if let Some(former_name) = find_publisher_name(nodes_directory, former_addresses, former_index) {
+        let former_names = list_publisher_names(nodes_directory, former_addresses, former_index);
+        if let Some(former_name) = former_names.first() {
             ensure!(
-                former_name == node.name,
+                former_names.contains(&node.name),
                 "the directory of {address} would change from {former_name} to {}; set `name = {former_name:?}` in its entry",
                 node.name
             );
@@ -207,19 +208,14 @@ fn check_remaining_publishers(nodes_directory: &Path, plan: &OwnerPlan, former_a
     Ok(())
 }
 
-/// Returns the name of the node directory that was generated for replica `replica_index` of the group `addresses`.
-fn find_publisher_name(nodes_directory: &Path, addresses: &[String], replica_index: usize) -> Option<String> {
+/// Returns the names of the node directories that were generated for replica `replica_index` of the group `addresses`.
+fn list_publisher_names(nodes_directory: &Path, addresses: &[String], replica_index: usize) -> Vec<String> {
     let is_replica = |directory: &Path| {
         let config = tpir_files::load_toml::<tpir_publisher::Config>(&directory.join(NODE_CONFIG));
         config.is_ok_and(|config| config.replica_index == replica_index)
             && tpir_files::load_toml::<Deployment>(&directory.join(DEPLOYMENT))
                 .is_ok_and(|file| file.publishers == addresses)
     };
-    fs::read_dir(nodes_directory)
-        .ok()?
-        .flatten()
-        .find(|entry| is_replica(&entry.path()))?
-        .file_name()
-        .into_string()
-        .ok()
+    let entries = fs::read_dir(nodes_directory).into_iter().flatten().flatten();
+    entries.filter(|entry| is_replica(&entry.path())).filter_map(|entry| entry.file_name().into_string().ok()).collect()
 }

@@ -197,7 +197,7 @@ impl Follower {
     async fn record_group(&mut self, description: GroupDescription, reply: &mut HeadReply) -> Result<(), PullError> {
         let (source, group) = (self.client.address(), &self.shared.group);
         self.group_description = None;
-        group.record_reply(source, description, reply.draft_order.is_some()).await?;
+        group.record_reply(source, description, &reply.group_members, reply.draft_order.is_some()).await?;
         self.group_description = Some(description);
         let is_refused = !self.is_in_group();
         if is_refused {

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use tokio::sync::SetOnce;
-use tpir_protocol::replication::GroupDescription;
+use tpir_protocol::replication::{GroupDescription, GroupMember};
 use tpir_replication::{RECEIPT_LIFETIME, run_blocking};
 use tpir_store::StoreError;
 use tpir_table::TableId;
@@ -27,6 +27,8 @@ pub(crate) struct PublisherGroup {
     started_at: Instant,
     /// Changes only after the file has.
     membership: parking_lot::Mutex<Membership>,
+    /// The replicas that each member last listed while it was in the group, by the mirror's address for that member.
+    stated_members: parking_lot::Mutex<BTreeMap<String, (GroupDescription, Vec<GroupMember>)>>,
     write_lock: tokio::sync::Mutex<()>,
     /// The message of the first failed write.
     write_error: SetOnce<String>,
@@ -66,6 +68,7 @@ impl PublisherGroup {
             listed_addresses,
             started_at: Instant::now(),
             membership: membership.unwrap_or_default().into(),
+            stated_members: Default::default(),
             write_lock: Default::default(),
             write_error: SetOnce::new(),
         })
@@ -88,12 +91,16 @@ impl PublisherGroup {
         &self,
         address: &str,
         description: GroupDescription,
+        members: &[GroupMember],
         is_leader: bool,
     ) -> Result<(), StoreError> {
         let compute_update = || {
             let current = self.membership.lock();
             let mut updated = current.clone();
-            updated.record_reply(address, description, is_leader, |address| self.may_hold_receipts(address));
+            let departed_count = self.count_departed_replicas(&current, address, members);
+            updated.record_reply(address, description, is_leader, departed_count, |address| {
+                self.may_hold_receipts(address)
+            });
             (updated != *current).then_some(updated)
         };
         if compute_update().is_some() {
@@ -109,7 +116,24 @@ impl PublisherGroup {
                 *self.membership.lock() = updated;
             }
         }
+        if self.membership.lock().accepts_publisher(address, description) {
+            self.stated_members.lock().insert(address.into(), (description, members.into()));
+        }
         Ok(())
+    }
+
+    /// Returns how many replicas of the group in `membership` are among the joined `members` that the member at `address`
+    /// now lists. Both lists have that member's addresses, which the mirror may not reach.
+    fn count_departed_replicas(&self, membership: &Membership, address: &str, members: &[GroupMember]) -> usize {
+        let stated_members = self.stated_members.lock();
+        let (Some((description, former_members)), Some(member)) =
+            (stated_members.get(address), membership.members.get(address))
+        else {
+            return 0;
+        };
+        let has_departed =
+            |former: &&GroupMember| members.iter().any(|new| new.has_joined && new.address == former.address);
+        if *description == member.description { former_members.iter().filter(has_departed).count() } else { 0 }
     }
 
     /// A publisher that is no longer listed counts the receipts of the mirror's previous process until they expire.
@@ -146,6 +170,7 @@ impl Membership {
         address: &str,
         description: GroupDescription,
         is_leader: bool,
+        departed_count: usize,
         may_hold_receipts: impl Fn(&str) -> bool,
     ) {
         let member = Member { description, new_description: None };
@@ -155,7 +180,9 @@ impl Membership {
         }
         self.members.entry(address.into()).and_modify(|former| former.new_description = Some(description));
         // Any other publisher may have been removed by an earlier change.
-        if (self.members.contains_key(address) || is_leader) && self.is_dissolved(may_hold_receipts) {
+        if (self.members.contains_key(address) || is_leader)
+            && (2 * departed_count >= self.replica_count || self.is_dissolved(may_hold_receipts))
+        {
             self.replica_count = description.replica_count;
             self.former_descriptions = self.members.values().map(|former| former.description).collect();
             self.members.retain(|_, former| former.new_description == Some(description));
@@ -202,9 +229,16 @@ mod tests {
 
         /// Records a reply from each of `addresses`, of which the first leads. Returns whether all of them get receipts.
         async fn poll_replicas(&self, addresses: &str, members: &str) -> bool {
+            self.poll_with_joined_replicas(addresses, members, "").await
+        }
+
+        /// Like [`Self::poll_replicas`]. Each reply says that the replicas of `joined` have stated the same group.
+        async fn poll_with_joined_replicas(&self, addresses: &str, members: &str, joined: &str) -> bool {
             let (addresses, description) = (list_addresses(addresses), GroupDescription::new(&list_addresses(members)));
+            let create_member = |address: String| GroupMember { has_joined: joined.contains(&address), address };
+            let members = Vec::from_iter(list_addresses(members).into_iter().map(create_member));
             for (index, address) in addresses.iter().enumerate() {
-                self.group.record_reply(address, description, index == 0).await.unwrap();
+                self.group.record_reply(address, description, &members, index == 0).await.unwrap();
             }
             addresses.iter().all(|address| self.group.accepts_publisher(address, description))
         }
@@ -266,6 +300,19 @@ mod tests {
         assert!(fixture.poll_replicas("cab", "abcdx").await);
         assert!(!fixture.poll_replicas("d", "abcde").await);
         assert!(fixture.poll_replicas("dabc", "abcdx").await);
+    }
+
+    #[tokio::test]
+    async fn replicas_that_the_mirror_cannot_reach_count_once_a_member_has_seen_them_leave() {
+        let fixture = Fixture::start("abcde", "abcde").await;
+        assert!(fixture.poll_replicas("bcde", "vbcde").await && fixture.poll_replicas("cde", "vwcde").await);
+        // The replicas v, w and c could still be a majority of the former group.
+        for (members, joined) in [("vwxde", "xde"), ("xyzde", "xyzde")] {
+            assert!(!fixture.poll_with_joined_replicas("de", members, joined).await, "{members}");
+        }
+        assert!(fixture.poll_with_joined_replicas("de", "vwxde", "vde").await);
+        assert!(!fixture.poll_with_joined_replicas("c", "vwcde", "vwcde").await);
+        assert!(fixture.poll_with_joined_replicas("e", "vwxye", "vwxye").await);
     }
 
     #[tokio::test]

@@ -35,6 +35,10 @@ pub fn encode_metrics(report: &Report, completed_at: SystemTime) -> String {
         &[],
         report.is_config_outdated.into(),
     );
+    register_gauge("newest_version", "The newest validly signed version that an operator serves; 0 if there is none")(
+        &[],
+        report.newest_version.unwrap_or(0) as f64,
+    );
     let set_serving_count = register_gauge("serving_endpoints", "The operator's endpoints that serve a signed version");
     let set_lag = register_gauge("lag_versions", "The operator's distance from the newest version");
     let set_fault = register_gauge("endpoint_fault", "1 if the endpoint has the `fault`, otherwise 0");

@@ -10,6 +10,8 @@ pub struct Metrics {
     pub is_leader: Gauge,
     pub replicas: Gauge,
     pub connected_replicas: Gauge,
+    pub missing_mirrors: Gauge,
+    pub acknowledged_version: Gauge,
     pub disk_stalled: Gauge,
     pub disk_full: Gauge,
     pub disk_available_bytes: Gauge,
@@ -36,6 +38,14 @@ impl Metrics {
             is_leader: add_gauge("publisher_is_leader", "1 while this replica leads a majority and can commit edits"),
             replicas: add_gauge("publisher_replicas", "The number of publishers in the deployment file"),
             connected_replicas: add_gauge("publisher_connected_replicas", "Replicas that this leader reaches"),
+            missing_mirrors: add_gauge(
+                "publisher_missing_mirrors",
+                "Further mirrors that must reach this leader for an edit",
+            ),
+            acknowledged_version: add_gauge(
+                "publisher_acknowledged_version",
+                "The newest version known to be acknowledged",
+            ),
             disk_stalled: add_gauge("publisher_disk_stalled", "1 while a write to the data directory is overdue"),
             disk_full: add_gauge("publisher_disk_full", "1 while the free space is too low for any edit"),
             disk_available_bytes: add_gauge("publisher_disk_available_bytes", "The free space of the data directory"),

@@ -173,6 +173,8 @@ impl Replica {
         metrics.is_leader.set(status.can_commit().into());
         metrics.replicas.set(status.replica_count as i64);
         metrics.connected_replicas.set(status.connected_replica_count as i64);
+        metrics.missing_mirrors.set(status.ack_quorum.saturating_sub(status.connected_mirror_count) as i64);
+        metrics.acknowledged_version.set(self.table.store.get_acknowledged_version() as i64);
         metrics.disk_full.set(status.is_disk_full.into());
         metrics.disk_stalled.set(self.member.is_disk_stalled().into());
         metrics.term.set(status.term as i64);

@@ -9,7 +9,7 @@ use axum::middleware::{map_request_with_state, map_response};
 use axum::response::Response;
 use tpir_migration::ArchivedData;
 use tpir_protocol::encode;
-use tpir_protocol::replication::GROUP_HEADER;
+use tpir_protocol::replication::{GROUP_HEADER, GROUP_MEMBERS_HEADER, GroupDescription};
 use tpir_server_runtime::Node;
 
 use crate::config::Config;
@@ -33,8 +33,13 @@ pub async fn run(config: Config) -> Result<()> {
     replica.is_table_published.store(find_unpublished_genesis(&replica.table.store).is_none(), Ordering::SeqCst);
     let monitored_replica = replica.clone();
     node.set_readiness_check(move || monitored_replica.check_readiness());
-    let addresses = replica.addresses.clone();
-    let create_headers = move || [(GROUP_HEADER, hex::encode(encode(&addresses.describe_group())))];
+    let (addresses, replica_index) = (replica.addresses.clone(), replica.config.replica_index);
+    let create_headers = move || {
+        let members = addresses.list_members(replica_index);
+        let description = GroupDescription::new(&Vec::from_iter(members.iter().map(|member| member.address.clone())));
+        [(GROUP_HEADER, encode(&description)), (GROUP_MEMBERS_HEADER, encode(&members))]
+            .map(|(name, bytes)| (name, hex::encode(bytes)))
+    };
     let source_router = replica
         .source
         .build_router()
@@ -72,6 +77,7 @@ async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
         error = replica.table.store.wait_for_failure() => Err(error.into()),
         result = run_group => result,
         never = follow_draft_orders(replica) => match never {},
+        never = replica.addresses.follow_descriptions(replica.config.replica_index) => match never {},
     }
 }
 

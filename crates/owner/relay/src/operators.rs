@@ -117,7 +117,7 @@ impl Operators {
             if links.tasks.len() < MAX_ENDPOINT_COUNT && links.tasks.iter().all(|(link, _)| link.address != address) {
                 let tls = node.create_peer_tls(&descriptor.ca_certificate_pem)?;
                 let link = Link::new(address, self.changes.clone(), operator.queue_permits.clone());
-                let task = tokio::spawn(link.clone().maintain_connection(tls, self.root.clone()));
+                let task = tokio::spawn(link.clone().maintain_connection(tls, self.root.clone(), descriptor.id));
                 links.tasks.push((link, AbortOnDropHandle::new(task)));
             }
             Ok(())

@@ -11,7 +11,7 @@ use tpir_deploy::file_names::DEPLOYMENT;
 use tpir_deploy::local::Cluster;
 use tpir_pir::OperatorId;
 use tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES;
-use tpir_server_runtime::{Node, NodeConfig};
+use tpir_server_runtime::{Node, NodeConfig, PeerIdentity};
 use tpir_transport::HttpClient;
 
 /// A failure of the real server behind the proxy, reported as status 502.
@@ -29,7 +29,10 @@ pub async fn impersonate_operator(cluster: &Cluster, operator: OperatorId, liste
     let identity = load_node_config(cluster, Role::Mirror, Some(operator))?.identity;
     let config = NodeConfig::new(listen, cluster.directory.join(DEPLOYMENT), identity);
     let node = Node::start("proxy", &NodeConfig { log_filter: Some("error".into()), ..config }).await?;
-    node.deployment().publishers.iter().for_each(|address| node.follow_root(node.create_owner_client(address)));
+    node.deployment()
+        .publishers
+        .iter()
+        .for_each(|address| node.follow_root(PeerIdentity::Owner, node.create_owner_client(address)));
     Ok(node)
 }
 

@@ -11,6 +11,16 @@ app.kubernetes.io/component: {{ .role }}
 tpir-node: {{ quote .name }}
 {{- end }}
 
+{{/* Takes the values of one volume. */}}
+{{- define "tpir.claim" -}}
+accessModes: [ReadWriteOnce]
+{{- with .storageClassName }}
+storageClassName: {{ quote . }}
+{{- end }}
+resources:
+  requests: { storage: {{ quote .size }} }
+{{- end }}
+
 {{- define "tpir.pod" -}}
 metadata:
   labels: {{- include "tpir.nodeLabels" . | nindent 4 }}
@@ -76,11 +86,19 @@ spec:
         {{- if .isDurable }}
         - { name: data, mountPath: /var/lib/tpir/data }
         {{- end }}
+        {{- if .pageVolume }}
+        - { name: page, mountPath: /etc/tpir/site, readOnly: true, subPath: {{ quote .pageSubPath }} }
+        {{- end }}
   volumes:
     - name: node
       secret: { secretName: {{ quote .name }}, defaultMode: 288 } # 0440
     - { name: tmp, emptyDir: {} }
-    {{- if not .isDurable }}
+    {{- if eq .role "scan" }}
+    - { name: state, persistentVolumeClaim: { claimName: {{ .root.Release.Name }}-{{ .name }}-state } }
+    {{- else if eq .role "relay" }}
     - { name: state, emptyDir: {} }
+    {{- end }}
+    {{- with .pageVolume }}
+    - {{ toJson (merge (dict "name" "page") .) }}
     {{- end }}
 {{- end }}

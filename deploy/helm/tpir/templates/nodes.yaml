@@ -17,6 +17,9 @@
 {{- if and (hasKey $overrides "replicas") (ne $node.role "relay") }}
 {{- fail (printf "nodes.%s.replicas is valid only for a relay; give each other replica its own entry" $name) }}
 {{- end }}
+{{- if and $node.pageVolume (ne $node.role "relay") }}
+{{- fail (printf "nodes.%s.pageVolume is valid only for a relay" $name) }}
+{{- end }}
 {{- if not (regexMatch "^[a-z0-9]([-a-z0-9]*[a-z0-9])?$" $name) }}
 {{- fail (printf "the node name %s must consist of lowercase letters, digits and inner hyphens" $name) }}
 {{- end }}
@@ -64,15 +67,18 @@ spec:
   {{- if $node.isDurable }}
   volumeClaimTemplates:
     {{- range $volumeName := list "data" "state" }}
-    {{- $volume := get $node $volumeName }}
     - metadata: { name: {{ $volumeName }} }
-      spec:
-        accessModes: [ReadWriteOnce]
-        {{- with $volume.storageClassName }}
-        storageClassName: {{ quote . }}
-        {{- end }}
-        resources:
-          requests: { storage: {{ quote $volume.size }} }
+      spec: {{- include "tpir.claim" (get $node $volumeName) | nindent 8 }}
     {{- end }}
   {{- end }}
+{{- if eq $node.role "scan" }}
+---
+# Holds the owner's suspension of operators. Kubernetes refuses to add a claim template to an existing StatefulSet.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: {{ $.Release.Name }}-{{ $name }}-state
+  labels: {{- include "tpir.nodeLabels" $node | nindent 4 }}
+spec: {{- include "tpir.claim" $node.state | nindent 2 }}
+{{- end }}
 {{- end }}

@@ -1,13 +1,14 @@
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustix::process::{Signal, getpid, kill_process};
 use rustls::{HandshakeKind, NamedGroup, ServerConfig};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
-use tpir_fixtures::wait_until;
+use tpir_fixtures::{WAIT_TIMEOUT, wait_until};
 use tpir_server_runtime::{Node, PeerVerifier};
 use tpir_transport::tls::get_crypto_provider;
-use tpir_transport::{Identity, NetError, TlsError};
+use tpir_transport::{HttpClient, Identity, NetError, TlsClientConfig, TlsError};
 
 use crate::fixture::{Fixture, OUTSIDER, OWNER, SERVER_OPERATOR, fetch_peer_name};
 
@@ -111,4 +112,43 @@ fn reload_with_a_mismatched_key_keeps_the_previous_certificate() {
     std::fs::write(&fixture.config.identity.certificate_file, "").unwrap();
     assert!(identity.reload::<TlsError>(|_| Ok(())).is_err());
     assert_eq!(identity.get_leaf_certificate(), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peers_open_connection_is_closed_when_its_certificate_expires() {
+    let fixture = Fixture::new();
+    fixture.start_node().await;
+    let authority = &fixture.authorities[OWNER];
+    // On a busy host, the handshake may come after the expiry.
+    for validity in [2, 4, 8, 16].map(Duration::from_secs) {
+        let files = fixture.write_identity("peer", OWNER, 1);
+        let [key, ca_key] = [std::fs::read_to_string(&files.key_file).unwrap(), authority.serialize_key_pem()]
+            .map(|text| rcgen::KeyPair::from_pem(&text).unwrap());
+        let issuer = rcgen::Issuer::from_ca_cert_pem(authority.certificate_pem(), ca_key).unwrap();
+        let mut parameters = rcgen::CertificateParams::default();
+        parameters.not_after = (SystemTime::now() + validity).into();
+        std::fs::write(&files.certificate_file, parameters.signed_by(&key, &issuer).unwrap().pem()).unwrap();
+        let identity = Identity::load(&files).unwrap();
+        let tls =
+            TlsClientConfig::new(fixture.authorities[SERVER_OPERATOR].certificate_pem(), Some(&identity)).unwrap();
+        let client = HttpClient::new(fixture.config.listen.to_string(), &tls);
+        if fetch_peer_name(&client).await.is_ok() {
+            let request = tokio::time::timeout(validity + WAIT_TIMEOUT / 4, client.get("/blocked", 100));
+            assert!(request.await.expect("the connection is still open").is_err());
+            assert!(tpir_server_runtime::has_certificate_expired(&identity.get_leaf_certificate()).unwrap());
+            return;
+        }
+    }
+    panic!("no handshake succeeded before the certificate's expiry");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_public_certificate_does_not_count_as_the_nodes_expiry() {
+    let mut fixture = Fixture::new();
+    let files = fixture.write_identity("public", OUTSIDER, 0);
+    let certificate = tpir_transport::load_certificate(&files.certificate_file).unwrap();
+    fixture.config.public_identity = Some(files);
+    let (node, _) = fixture.start_node().await;
+    wait_until("the certificate expires", || tpir_server_runtime::has_certificate_expired(&certificate).unwrap());
+    assert!(!node.create_expiry_check()());
 }

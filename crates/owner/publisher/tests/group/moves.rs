@@ -82,6 +82,23 @@ fn a_moved_replica_joins_at_once_and_the_group_survives_the_crash_of_one_that_ha
 }
 
 #[test]
+fn edits_continue_after_most_replicas_have_moved_and_no_mirror_has_restarted() {
+    let (mut fixture, ports) = (Fixture::start(), PortRange::reserve());
+    fixture.wait_until_all_joined();
+    for index in [2, 1] {
+        let listen = ports.get_address(index as u16);
+        fixture.publisher_configs[index].node.listen = listen;
+        fixture.deployment.publishers[index] = listen.to_string();
+        write_deployment(&fixture, &fixture.deployment);
+        fixture.client = create_client(&fixture.deployment, &fixture.token);
+        fixture.kill_publisher(index);
+        fixture.start_publisher(index);
+        fixture.wait_until_ready(index);
+        fixture.put_value("moved", &index.to_string());
+    }
+}
+
+#[test]
 fn a_process_at_an_address_that_the_others_do_not_list_never_joins() {
     let (mut fixture, ports) = (Fixture::start(), PortRange::reserve());
     fixture.wait_until_all_joined();

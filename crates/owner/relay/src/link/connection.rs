@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tpir_pir::OperatorId;
 use tpir_protocol::encode;
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::relay_link::{
@@ -29,11 +30,16 @@ const MAX_CREDIT: u32 = 1 << 14;
 
 impl Link {
     /// Reconnects after each failure. Never returns.
-    pub async fn maintain_connection(self: Arc<Self>, tls: TlsClientConfig, root: Arc<RootState>) {
+    pub async fn maintain_connection(
+        self: Arc<Self>,
+        tls: TlsClientConfig,
+        root: Arc<RootState>,
+        operator: OperatorId,
+    ) {
         let (mut delay, mut previous_error) = (MIN_RECONNECT_DELAY, String::new());
         loop {
             let started_at = Instant::now();
-            let result = self.run_connection(&tls, &root).await;
+            let result = self.run_connection(&tls, &root, operator).await;
             if started_at.elapsed() > MAX_RECONNECT_DELAY {
                 delay = MIN_RECONNECT_DELAY;
             }
@@ -66,11 +72,16 @@ impl Link {
     }
 
     /// The link counts as open from the server's first frame, which also shows that it has accepted the relay's certificate.
-    async fn run_connection(self: &Arc<Self>, tls: &TlsClientConfig, root: &RootState) -> Result<(), BoxError> {
+    async fn run_connection(
+        self: &Arc<Self>,
+        tls: &TlsClientConfig,
+        root: &RootState,
+        operator: OperatorId,
+    ) -> Result<(), BoxError> {
         let (requests, outgoing_frames) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         let handle_frame = |frame| {
             self.open_link(&requests);
-            self.handle_frame(frame, root)
+            self.handle_frame(frame, root, operator)
         };
         tokio::select! {
             biased;
@@ -136,7 +147,7 @@ impl Link {
         }
     }
 
-    fn handle_frame(self: &Arc<Self>, frame: Bytes, root: &RootState) -> Result<(), BoxError> {
+    fn handle_frame(self: &Arc<Self>, frame: Bytes, root: &RootState, operator: OperatorId) -> Result<(), BoxError> {
         let reply = LinkReply::decode_frame(&frame)?;
         let Some(mut state) = self.lock_state() else { return Ok(()) };
         if state.is_silent() || matches!(reply, LinkReply::Status(_) | LinkReply::Key(_) | LinkReply::Root(_)) {
@@ -152,7 +163,9 @@ impl Link {
             LinkReply::Key(key) => state.announced_key = Some(key),
             LinkReply::Root(update) => {
                 // The other links and this server's next frames bring the document if this copy is unusable.
-                _ = root.adopt_update(update).inspect_err(|error| tracing::debug!(%error, "ignoring a root document"));
+                _ = root
+                    .record_link_update(operator, update)
+                    .inspect_err(|error| tracing::debug!(%error, "ignoring a root document"));
             }
             LinkReply::Metadata { id, reply } => {
                 _ = state.pending_metadata.remove(&id).map(|sender| sender.send(reply))
