@@ -42,6 +42,8 @@ export class LookupDriver {
   readonly #transport: Transport;
   readonly #storedState: StoredState;
   readonly #abortControllers = new Map<Exchange, AbortController>();
+  /** The outstanding requests for which no operation waits. */
+  readonly #preparatoryExchanges = new Set<Exchange>();
   /** Absent once it has been called. */
   #reportOutdatedConfig: ((message: string) => void) | undefined;
   readonly #activity: ActivityTracker;
@@ -214,6 +216,8 @@ export class LookupDriver {
         switch (step.kind) {
           case "send":
             if (this.#isClosed) throw new Error("the client is closed");
+            // The operation may have left the relay at which a preparation is waiting.
+            this.#cancelForbiddenRequests(this.#preparatoryExchanges);
             void this.#activity
               .trackRequest(this.#runExchange(planner.takeExchange(), reportBytes))
               .then(handleEvent, () => {});
@@ -265,6 +269,7 @@ export class LookupDriver {
     signal?.addEventListener("abort", () => controller.abort());
     let notifyReply = (): void => {};
     const reply = new Promise<void>((resolve) => (notifyReply = resolve));
+    this.#preparatoryExchanges.add(exchange);
     const end = this.#activity.trackRequest(this.#runExchange(exchange, notifyReply, controller)).then(
       (event) => event.free(),
       () => {},
@@ -280,6 +285,7 @@ export class LookupDriver {
     this.#abortControllers.set(exchange, controller);
     const body = await sendRequest(this.#transport, this.#session, exchange, controller, reportBytes);
     this.#abortControllers.delete(exchange);
+    this.#preparatoryExchanges.delete(exchange);
     const event = exchange.finish(body, performance.now());
     // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
     const saving = this.#storedState.startSavingRootRecord();
@@ -288,10 +294,14 @@ export class LookupDriver {
     return event;
   }
 
-  #applyTrust(): void {
-    for (const [exchange, controller] of this.#abortControllers) {
-      if (!exchange.isPermitted()) controller.abort();
+  #cancelForbiddenRequests(exchanges: Iterable<Exchange>): void {
+    for (const exchange of exchanges) {
+      if (!exchange.isPermitted()) this.#abortControllers.get(exchange)?.abort();
     }
+  }
+
+  #applyTrust(): void {
+    this.#cancelForbiddenRequests(this.#abortControllers.keys());
     const message = this.#session.getOutdatedConfigMessage();
     if (message === undefined) return;
     this.#reportOutdatedConfig?.(message);

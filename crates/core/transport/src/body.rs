@@ -1,6 +1,8 @@
 //! HTTP bodies.
 
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
@@ -20,6 +22,14 @@ pub struct ReplyBody {
     pub(crate) stream: h2::RecvStream,
     pub(crate) slot: StreamSlot,
     pub(crate) timer: Option<ReplyTimer>,
+    pub(crate) byte_counter: Option<Arc<AtomicU64>>,
+}
+
+impl ReplyBody {
+    /// Adds the length of each chunk that is read from now on to `byte_counter`.
+    pub fn count_bytes_in(&mut self, byte_counter: Arc<AtomicU64>) {
+        self.byte_counter = Some(byte_counter);
+    }
 }
 
 impl http_body::Body for ReplyBody {
@@ -34,6 +44,9 @@ impl http_body::Body for ReplyBody {
         let Some(chunk) = chunk else { return Poll::Ready(None) };
         if let Some(timer) = &mut self.timer {
             timer.record_progress();
+        }
+        if let Some(counter) = &self.byte_counter {
+            counter.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         }
         self.slot.record_chunk(chunk.len());
         self.stream.flow_control().release_capacity(chunk.len())?;

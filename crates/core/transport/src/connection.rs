@@ -214,7 +214,7 @@ impl Connection {
             if WRONG_SERVER_STATUSES.contains(&response.status()) {
                 slot.0.retire();
             }
-            Ok(response.map(|stream| ReplyBody { stream, slot, timer: None }))
+            Ok(response.map(|stream| ReplyBody { stream, slot, timer: None, byte_counter: None }))
         }
     }
 }

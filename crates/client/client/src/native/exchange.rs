@@ -8,11 +8,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::TransportReply;
+use super::transport::ReplyByteCounter;
 use crate::NetError;
 use crate::sans_io::{Exchange, RelayExchange};
 
 /// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
-const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
+const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(140);
 const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What [`Exchange`] and [`RelayExchange`] have in common.
@@ -33,14 +34,17 @@ impl RunningExchange for Exchange {
     }
 }
 
-impl RunningExchange for RelayExchange {
+/// The counter is the one in the extensions of the exchange's request.
+impl RunningExchange for (&mut RelayExchange, ReplyByteCounter) {
     fn is_permitted(&self) -> bool {
-        self.is_permitted()
+        self.0.is_permitted()
     }
 
     fn update_deadline(&mut self, byte_count: u64, now: Duration) -> Duration {
-        self.record_bytes(byte_count, now);
-        self.get_deadline()
+        let (exchange, reply_byte_count) = (&mut *self.0, self.1.take_count());
+        exchange.record_bytes(reply_byte_count, now);
+        exchange.record_connection_bytes(byte_count.saturating_sub(reply_byte_count), now);
+        exchange.get_deadline()
     }
 }
 

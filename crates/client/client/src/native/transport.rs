@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::process;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
@@ -40,14 +41,28 @@ pub struct TransportReply {
     pub advice: Option<String>,
 }
 
+/// In the extensions of a request, it counts the bytes of that request's reply. Wrappers of a transport pass it on unseen.
+#[derive(Clone, Default)]
+pub(super) struct ReplyByteCounter(Arc<AtomicU64>);
+
+impl ReplyByteCounter {
+    /// Returns the number of bytes since the previous call.
+    pub(super) fn take_count(&self) -> u64 {
+        self.0.swap(0, Ordering::Relaxed)
+    }
+}
+
 impl TransportReply {
     /// Sends `request`. Status 429 is [`NetError::RateLimited`], and any other than 2xx is [`NetError::Status`].
     pub async fn fetch(
         client: &HttpClient,
-        request: http::Request<Bytes>,
+        mut request: http::Request<Bytes>,
         max_reply_bytes: usize,
     ) -> Result<Self, NetError> {
-        Self::read_response(client.send(request).await?, max_reply_bytes).await
+        let counter = request.extensions_mut().remove::<ReplyByteCounter>();
+        let mut response = client.send(request).await?;
+        counter.into_iter().for_each(|counter| response.body_mut().count_bytes_in(counter.0));
+        Self::read_response(response, max_reply_bytes).await
     }
 
     /// The part of [`Self::fetch`] that follows the response's headers.

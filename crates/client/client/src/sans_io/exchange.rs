@@ -21,7 +21,7 @@ pub struct Exchange {
 
 /// When a request started, and when its reply last advanced.
 pub(super) struct Progress {
-    pub(super) started_at: Duration,
+    started_at: Duration,
     progress_at: Duration,
     bytes_since_progress: u64,
 }

@@ -21,7 +21,6 @@ pub(in crate::sans_io) struct RowRequirements {
     pub pinned_manifest: Option<VerifiedManifest>,
     /// The number of times that the lookup's pinned group has restarted.
     pub renewal_count: u32,
-    pub started_at: Duration,
     pub timeout: Duration,
     /// When to poll again while waiting for another lookup.
     pub recheck_time: Duration,
@@ -53,7 +52,6 @@ impl Lookup {
             floor: self.floor.get(),
             pinned_manifest: self.pin.as_ref().and_then(VersionPin::get_manifest),
             renewal_count: self.pin.as_ref().map_or(0, VersionPin::get_renewal_count),
-            started_at: self.started_at,
             timeout: self.get_timeout(),
             recheck_time: self.compute_recheck_time(now),
             pin: self.pin.clone(),

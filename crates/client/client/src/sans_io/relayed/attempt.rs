@@ -12,6 +12,7 @@ use tpir_sealing::{PadSecret, VerifiedKey};
 use super::exchange::{QueryResult, RelayExchange};
 use super::offer::Offer;
 use super::query_prefix::QueryPrefix;
+use super::request_status::RequestStatus;
 use crate::sans_io::deferred::run_deferred_code;
 use crate::sans_io::lookup::Lookup;
 use crate::sans_io::metadata_cache::Snapshot;
@@ -39,6 +40,7 @@ pub(super) struct RelayedAttempt {
     pub plan: AttemptPlan,
     pub started_at: Duration,
     pub failure: AttemptFailure,
+    pub requests: Vec<RequestStatus>,
     /// One for each lookup.
     sharings: Vec<Sharing>,
     /// In the order of the plan's keys.
@@ -102,10 +104,20 @@ impl RelayedAttempt {
             let query = RelayedQuery { context, answer_bytes, needs_view: plan.needs_view, members: members.into() };
             RelayExchange::for_query(session, plan.relay_index, (plan.id, plan.trust_revision), &query, timeout, now)
         });
-        let (exchanges, (failure, answers, rejected_quorums)) = (exchanges.collect(), Default::default());
+        let (exchanges, (failure, answers, rejected_quorums)) = (Vec::from_iter(exchanges), Default::default());
+        let requests = exchanges.iter().map(RelayExchange::get_status).collect();
         let pad_secrets = plan.keys.iter().zip(sealed_shares).map(|((id, _), (_, secret))| (*id, secret)).collect();
-        let attempt =
-            Self { plan, started_at: now, failure, sharings, pad_secrets, pending: members, answers, rejected_quorums };
+        let attempt = Self {
+            plan,
+            started_at: now,
+            failure,
+            requests,
+            sharings,
+            pad_secrets,
+            pending: members,
+            answers,
+            rejected_quorums,
+        };
         Some((attempt, exchanges))
     }
 

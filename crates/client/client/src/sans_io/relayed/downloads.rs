@@ -45,11 +45,9 @@ impl Session {
     /// Returns `None` if the next lookup would be direct, and [`Self::prepare`] therefore applies.
     pub fn prepare_relayed(&self, matrices: &[MatrixId], seed: [u8; 32], now: Duration) -> Option<Vec<RelayExchange>> {
         let mut state = self.lock();
-        let relays = state.relays.as_mut()?;
-        let Some(relay_index) = relays.choose_relay(&mut StdRng::from_seed(seed), now) else {
-            return (!relays.allows_direct_path).then(Vec::new);
-        };
-        let (mut exchanges, is_paused) = (Vec::new(), now < relays.relays[relay_index].retry_at);
+        let relays = state.relays.as_mut().filter(|relays| !relays.has_outage(now))?;
+        let relay_index = relays.choose_relay(&|_| true, &mut StdRng::from_seed(seed), now)?;
+        let (mut exchanges, is_paused) = (Vec::new(), now < relays.relays[relay_index].blocked_until);
         for &matrix in matrices.iter().filter(|_| !is_paused) {
             // The next lookup deals with any other obstacle.
             let Err(Obstacle::Downloads(downloads)) = state.load_first_offer(relay_index, matrix, now) else {
@@ -57,8 +55,9 @@ impl Session {
             };
             let (relays, timeout) = (state.get_relays(), LookupOptions::default().timeout);
             for download in downloads {
-                if relays.relays[relay_index].downloads.iter().all(|(outstanding, _)| *outstanding != download) {
-                    exchanges.push(RelayExchange::for_download(self, relays, relay_index, download, timeout, now));
+                if relays.relays[relay_index].find_download(download).is_none() {
+                    let exchange = RelayExchange::for_download(self, relays, relay_index, download, timeout, now);
+                    exchanges.push(exchange.into_preparatory());
                 }
             }
         }

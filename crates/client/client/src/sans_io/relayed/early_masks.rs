@@ -16,6 +16,7 @@ use tpir_sealing::{AnnouncementVerifier, PadSecret, VerifiedKey};
 use tpir_table::MatrixId;
 
 use super::exchange::{QueryResult, RelayExchange, ReplySlot};
+use super::request_status::RequestStatus;
 use super::retries::Retries;
 use crate::sans_io::LookupOptions;
 use crate::sans_io::lookup::{Lookup, RowRequirements};
@@ -87,6 +88,7 @@ struct PartialRequest {
     /// In ascending order of the members.
     pad_secrets: Vec<PadSecret>,
     reply: ReplySlot,
+    status: RequestStatus,
 }
 
 impl Session {
@@ -104,7 +106,10 @@ impl Session {
         let (mut state, rng) = (self.lock(), &mut StdRng::from_seed(seed));
         let relays = state.relays.as_mut()?;
         let started_at = [now, (relays.clock)()];
-        let relay_index = relays.choose_relay(rng, now).filter(|&index| now >= relays.relays[index].retry_at)?;
+        let relay_index = relays.choose_relay(&|_| true, rng, now)?;
+        if relays.has_outage(now) || now < relays.relays[relay_index].blocked_until {
+            return None;
+        }
         let (offer, snapshot, keys_part) = state.load_first_offer(relay_index, matrix, now).ok()?;
         if offer.view.operator_load != OperatorLoad::Light {
             return Some((PreparedQuery { masks: None }, None));
@@ -128,7 +133,7 @@ impl Session {
             |index: usize| masks.iter().map(|masks| &masks[index]).flat_map(Share::as_bytes).copied().collect();
         let (early_request, exchange) = target.seal_request(&keys, lookup_count, &get_shares, false, rng, now)?;
         let masks = EarlyMasks { target, started_at, completions, late_keys, early_request };
-        Some((PreparedQuery { masks: Some(masks) }, Some(exchange)))
+        Some((PreparedQuery { masks: Some(masks) }, Some(exchange.into_preparatory())))
     }
 }
 
@@ -136,7 +141,8 @@ impl EarlyMasks {
     /// Returns whether a lookup with `requirements` in `session` may read this query's version through it.
     pub fn is_usable(&self, session: &Session, requirements: &RowRequirements, now: Duration) -> bool {
         let (QueryTarget { relay_index, snapshot, .. }, mut state) = (&self.target, session.lock());
-        let is_relay_usable = state.get_relays().is_accepting_requests(*relay_index, now);
+        let is_relay_usable = (state.get_relays().relays.get(*relay_index))
+            .is_some_and(|relay| now >= relay.blocked_until && !relay.has_failed_since(self.started_at[0]));
         self.target.session.is_same_session(session)
             && self.target.trust_revision == state.trust_revision
             && is_relay_usable
@@ -218,7 +224,8 @@ impl QueryTarget {
         let exchange =
             RelayExchange::for_query(&self.session, self.relay_index, (id, self.trust_revision), &query, timeout, now);
         let reply = ReplySlot::default();
-        Some((PartialRequest { pad_secrets, reply: reply.clone() }, exchange.with_reply_slot(reply)))
+        let request = PartialRequest { pad_secrets, reply: reply.clone(), status: exchange.get_status() };
+        Some((request, exchange.with_reply_slot(reply)))
     }
 }
 
@@ -250,6 +257,13 @@ impl CompletedQuery {
             && (lookups.iter_mut().zip(&self.sharings).zip(rows.chunks(answer_bytes)))
                 .all(|((lookup, sharing), row)| lookup.get_query().verify_sum(sharing, snapshot, row.into()));
         if is_verified { QueryState::Verified } else { QueryState::Failed }
+    }
+
+    /// Returns the early and the late request. Both count as sent at the completion.
+    pub fn list_requests(&self) -> [RequestStatus; 2] {
+        let [mut early, late] = self.requests.each_ref().map(|request| request.status.clone());
+        (early.sent_at, early.upload_bytes) = (late.sent_at, if early.is_pending() { early.upload_bytes } else { 0 });
+        [early, late]
     }
 
     /// Returns whether the reply that a preparation awaits, and that therefore wakes no planner, is outstanding.

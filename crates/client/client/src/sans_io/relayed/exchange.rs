@@ -14,6 +14,7 @@ use tpir_protocol::sealing::PadNonce;
 use tpir_protocol::{decode, encode};
 
 use super::relays::{Download, FailureCause, Relays};
+use super::request_status::{RequestOutcome, RequestStatus};
 use crate::sans_io::exchange::{ExchangeEvent, ExchangeEventKind, Progress};
 use crate::sans_io::rate_limit::parse_retry_after;
 use crate::sans_io::request::Request;
@@ -36,9 +37,13 @@ pub struct RelayExchange {
     session: Session,
     relay_index: usize,
     purpose: Purpose,
-    progress: Progress,
+    /// Of this request's own reply, and of the connection if the driver can observe that.
+    progress: [Progress; 2],
+    status: RequestStatus,
     timeout: Duration,
     is_rate_limited: bool,
+    /// Whether the request only prepares a later operation.
+    is_preparatory: bool,
     reply_slot: Option<ReplySlot>,
 }
 
@@ -52,9 +57,13 @@ enum Purpose {
 
 /// A reply that the session has processed.
 pub(in crate::sans_io) enum RelayEvent {
-    DownloadEnded,
-    SlotFilled,
-    Query { attempt_id: u64, members: OperatorSet, result: QueryResult },
+    /// The result is in the session, or in a [`ReplySlot`].
+    Stored,
+    Query {
+        attempt_id: u64,
+        members: OperatorSet,
+        result: QueryResult,
+    },
 }
 
 pub(in crate::sans_io) enum QueryResult {
@@ -68,7 +77,7 @@ pub(in crate::sans_io) enum QueryResult {
         operators: OperatorSet,
         is_version_refused: bool,
     },
-    /// The request failed, or its reply is malformed.
+    /// The request has failed, or its reply is malformed. Its [`RequestStatus`] tells which.
     NoReply,
 }
 
@@ -87,9 +96,14 @@ impl RelayExchange {
             Download::Part(hash) => ([PART_PATH_PREFIX, &blake3::Hash::from(hash).to_hex()].concat(), MAX_PART_BYTES),
         };
         let relay = &mut relays.relays[relay_index];
-        relay.downloads.push((download, now));
         let request = RelayRequest { base_url: relay.url.clone(), path, body: None, max_reply_bytes };
-        Self::new(request, session, relay_index, Purpose::Download(download), timeout, now)
+        let exchange = Self::new(request, session, relay_index, Purpose::Download(download), timeout, now);
+        relay.downloads.retain(|(outstanding, _)| *outstanding != download);
+        relay.downloads.push((download, exchange.get_status()));
+        if let Download::View(_) = download {
+            relay.latest_view_request = Some(exchange.get_status());
+        }
+        exchange
     }
 
     /// `trust_revision` is the one at which the keys of `query` were verified.
@@ -120,21 +134,47 @@ impl RelayExchange {
         timeout: Duration,
         now: Duration,
     ) -> Self {
-        let (session, progress) = (session.clone(), Progress::new(now));
-        Self { request, session, relay_index, purpose, progress, timeout, is_rate_limited: false, reply_slot: None }
+        Self {
+            status: RequestStatus::new(request.body.as_ref().map_or(0, Bytes::len), now),
+            request,
+            session: session.clone(),
+            relay_index,
+            purpose,
+            progress: [Progress::new(now), Progress::new(now)],
+            timeout,
+            is_rate_limited: false,
+            is_preparatory: false,
+            reply_slot: None,
+        }
     }
 
     pub(super) fn with_reply_slot(self, slot: ReplySlot) -> Self {
         Self { reply_slot: Some(slot), ..self }
     }
 
+    pub(super) fn into_preparatory(self) -> Self {
+        Self { is_preparatory: true, ..self }
+    }
+
+    pub(super) fn get_status(&self) -> RequestStatus {
+        self.status.clone()
+    }
+
     pub fn get_request(&self) -> &RelayRequest {
         &self.request
     }
 
-    /// Records that `byte_count` more bytes have arrived from the relay, which may postpone the deadline.
+    /// Records that `byte_count` more bytes of this request's reply have arrived, which may postpone the deadline.
     pub fn record_bytes(&mut self, byte_count: u64, now: Duration) {
-        if self.progress.record_bytes(byte_count, now) {
+        if self.progress[0].record_bytes(byte_count, now) {
+            self.status.record_progress(RequestOutcome::Pending, now);
+        }
+        self.record_connection_bytes(byte_count, now);
+    }
+
+    /// Like [`Self::record_bytes`], for bytes that may belong to a handshake or to another request.
+    pub fn record_connection_bytes(&mut self, byte_count: u64, now: Duration) {
+        if self.progress[1].record_bytes(byte_count, now) {
             self.session.lock().get_relays().relays[self.relay_index].progress_at = now;
         }
     }
@@ -142,83 +182,86 @@ impl RelayExchange {
     /// Records a reply with status 429 and its `Retry-After` header. Call it before [`Self::finish`].
     pub fn record_rate_limit(&mut self, retry_after: Option<&str>, now: Duration) {
         self.is_rate_limited = true;
-        self.session.lock().get_relays().record_overload(self.relay_index, parse_retry_after(retry_after), now);
+        self.session.lock().get_relays().record_overload(self.relay_index, parse_retry_after(retry_after), true, now);
     }
 
     pub fn get_deadline(&self) -> Duration {
-        let idle_timeout =
-            Request::compute_idle_timeout(self.request.body.as_ref().map_or(0, Bytes::len) / tpir_pir::QUORUM_SIZE);
-        self.progress.compute_deadline(idle_timeout, self.timeout.max(idle_timeout))
+        let idle_timeout = Request::compute_idle_timeout(self.status.upload_bytes / tpir_pir::QUORUM_SIZE);
+        self.progress[1].compute_deadline(idle_timeout, self.timeout.max(idle_timeout))
     }
 
-    /// Returns `false` for a query once the session has learned a root document, which may remove one of its operators.
-    /// A driver cancels such a request, even a queued one, and reports it as failed.
+    /// Returns `false` for a query once the session has learned a root document, which may remove one of its operators, and
+    /// for a preparation once its relay has failed. A driver cancels such a request, even a queued one, and reports it as failed.
     pub fn is_permitted(&self) -> bool {
-        match self.purpose {
-            Purpose::Download(_) => true,
-            Purpose::Query { trust_revision, .. } => trust_revision == self.session.get_trust_revision(),
-        }
+        let mut session = self.session.lock();
+        let has_relay_failed = session.get_relays().relays[self.relay_index].has_failed_since(self.status.sent_at);
+        !(self.is_preparatory && has_relay_failed)
+            && match self.purpose {
+                Purpose::Download(_) => true,
+                Purpose::Query { trust_revision, .. } => trust_revision == session.trust_revision,
+            }
     }
 
     /// `body` is `None` unless a complete reply with status 200 has arrived.
     pub fn finish(self, body: Option<Bytes>, now: Duration) -> ExchangeEvent {
         // A request that the client or a rate limit has ended says nothing about the relay's health.
-        let is_failure = body.is_none() && !self.is_rate_limited && self.is_permitted();
+        let is_excused = body.is_none() && (self.is_rate_limited || !self.is_permitted());
+        let cause = if body.is_some() { FailureCause::Invalid } else { FailureCause::Unreachable };
         let mut session = self.session.lock();
         let relays = session.get_relays();
-        let relay = &mut relays.relays[self.relay_index];
         if body.is_some() {
-            (relay.has_replied, relay.progress_at) = (true, now);
+            relays.relays[self.relay_index].progress_at = now;
         }
-        let event = match self.purpose {
+        let (is_valid, event) = match self.purpose {
             Purpose::Download(download) => {
-                relay.downloads.retain(|&entry| entry != (download, self.progress.started_at));
-                match (body, download) {
-                    (Some(body), _) => self.process_download(relays, download, body, now),
-                    (None, Download::Part(_)) if is_failure => relay.record_missing_part(now),
-                    (None, _) if is_failure => relay.record_failed_request(now),
-                    (None, _) => {}
-                }
-                RelayEvent::DownloadEnded
+                (body.is_some_and(|body| self.process_download(relays, download, body, now)), RelayEvent::Stored)
             }
             Purpose::Query { attempt_id, members, answer_bytes, .. } => {
-                if is_failure {
-                    relay.record_failed_request(now);
-                }
-                let result = match body {
-                    Some(body) => {
-                        self.process_query_reply(relays, &body, members, answer_bytes, now).unwrap_or_else(|| {
-                            relays.relays[self.relay_index].record_failure(FailureCause::Invalid, now);
-                            QueryResult::NoReply
-                        })
-                    }
-                    None if self.is_rate_limited => QueryResult::Overloaded,
-                    None => QueryResult::NoReply,
-                };
+                let result = body.and_then(|body| self.process_query_reply(relays, &body, members, answer_bytes, now));
+                let is_valid = result.is_some();
+                let result =
+                    result.unwrap_or(if self.is_rate_limited { QueryResult::Overloaded } else { QueryResult::NoReply });
                 match &self.reply_slot {
                     Some(slot) => {
                         *slot.lock() = Some(result);
-                        RelayEvent::SlotFilled
+                        (is_valid, RelayEvent::Stored)
                     }
-                    None => RelayEvent::Query { attempt_id, members, result },
+                    None => (is_valid, RelayEvent::Query { attempt_id, members, result }),
                 }
             }
         };
+        let (relay, is_failure) = (&mut relays.relays[self.relay_index], !is_valid && !is_excused);
+        self.status
+            .record_progress(if is_failure { RequestOutcome::Failed(cause) } else { RequestOutcome::Ended }, now);
+        relay.downloads.retain(|(_, status)| status.is_pending());
+        match self.purpose {
+            // Behind a load balancer, the relay that named a part may not be the one that was asked for it. A cache may also
+            // keep a damaged copy for good.
+            Purpose::Download(Download::Part(_)) if is_failure => {
+                (relay.view, relay.needs_complete_view) = (None, true)
+            }
+            // A request that fails after a later one has succeeded, or after a failure has been recorded, shows nothing new.
+            Purpose::Download(Download::View(_))
+                if is_failure
+                    && relay.answered_request_sent_at <= self.status.sent_at
+                    && !relay.has_failed_since(self.status.sent_at) =>
+            {
+                relay.record_failure(cause, now);
+            }
+            _ => {}
+        }
         ExchangeEvent(ExchangeEventKind::Relay(event))
     }
 
-    fn process_download(&self, relays: &mut Relays, download: Download, body: Bytes, now: Duration) {
-        let (relay_index, requested_at) = (self.relay_index, self.progress.started_at);
+    /// Returns whether `body` is well formed.
+    fn process_download(&self, relays: &mut Relays, download: Download, body: Bytes, now: Duration) -> bool {
         match download {
-            Download::Part(hash) if relays.insert_part(body.clone()) == hash => {}
-            Download::Part(_) => relays.relays[relay_index].record_missing_part(now),
-            Download::View(_) => match decode(&body) {
-                Ok(reply) => {
-                    relays.insert_view(relay_index, reply, requested_at, now);
-                    relays.relays[relay_index].record_view_download(requested_at, now);
-                }
-                Err(_) => relays.relays[relay_index].record_failure(FailureCause::Invalid, now),
-            },
+            Download::Part(hash) => relays.insert_part(body) == hash,
+            Download::View(_) => decode(&body).is_ok_and(|reply| {
+                relays.insert_view(self.relay_index, reply, self.status.sent_at, now);
+                relays.record_reply(self.relay_index, true, self.status.sent_at, now);
+                true
+            }),
         }
     }
 
@@ -236,11 +279,13 @@ impl RelayExchange {
             // The relay has attached its view at the end of the request, so it is newer than any that was requested before now.
             relays.insert_view(self.relay_index, decode(view).ok()?, now, now);
         }
+        relays.record_reply(self.relay_index, false, self.status.sent_at, now);
         match outcome {
             RelayedOutcome::Answer { nonces, sum } => (nonces.len() == members.len() && sum.len() == answer_bytes)
                 .then(|| QueryResult::Answer { nonces, sum: body.slice_ref(sum) }),
             RelayedOutcome::Overloaded { retry_after_ms } => {
-                relays.record_overload(self.relay_index, Duration::from_millis(retry_after_ms.max(1).into()), now);
+                let retry_after = Duration::from_millis(retry_after_ms.max(1).into());
+                relays.record_overload(self.relay_index, retry_after, false, now);
                 Some(QueryResult::Overloaded)
             }
             RelayedOutcome::Failed { operators, is_version_refused } => {

@@ -2,43 +2,35 @@
 
 mod completion;
 mod dictionary;
+mod failover;
 mod prefix;
 mod preparation;
+mod silence;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tpir_protocol::relay::{OperatorLoad, RELAYED_QUERY_TIMEOUT};
 
 use self::completion::EarlyQuery;
+use self::failover::{RelayRecord, compute_relay_budget};
 use self::prefix::PrefixState;
+use self::silence::{MIN_REQUEST_TIMEOUT, Wait};
 use super::attempt::RelayedAttempt;
 use super::exchange::{RelayEvent, RelayExchange};
 use super::relays::{Download, FailureCause, Relays};
+use super::request_status::{RequestOutcome, RequestStatus};
 use super::retries::Retries;
 use crate::RefusalReason;
 use crate::sans_io::lookup::{Lookup, RowRequirements};
 use crate::sans_io::session::Session;
 
-/// The relays get at most the timeout divided by this, whatever they do. The rest is left for the direct path.
-const RELAY_TIMEOUT_DIVISOR: u32 = 2;
-/// An operation turns to a relay at most this often, and no more often than it has relays, before it goes direct.
-const MAX_RELAY_COUNT: u32 = 3;
-/// Without the direct path it is refused after this many, counting each return to a relay that has failed.
-const MAX_RELAY_COUNT_WITHOUT_FALLBACK: u32 = 6;
-const RESTORATION_DELAY: Duration = Duration::from_millis(100);
 /// A relay that makes a pinned group restart this often has failed, since it can offer expired versions for ever. After more
 /// restarts than this at all relays together, the group goes direct.
 const MAX_RENEWAL_COUNT: u32 = 4;
-/// A relay is silent if a query gets no byte for this long, unless its view reports slow operators.
-const MIN_QUERY_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
-/// On a slow link, the timeout is this multiple of the view's latency instead, since the upload shows no progress.
-const QUERY_SILENCE_LATENCY_FACTOR: u32 = 20;
-/// A client whose timers fire late also handles replies late, and a request needs this many of its steps. It would otherwise
-/// take working relays for silent, and their replacements would cost it several times the CPU time that it already lacks.
-const WAKE_DELAY_FACTOR: u32 = 8;
+/// A suspension shows as a late poll, so a waiting operation is polled at least this often.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the planner does before it polls again.
 pub(in crate::sans_io) enum RelayedStep {
@@ -54,71 +46,95 @@ pub(in crate::sans_io) struct RelayedFetch {
     /// Whether a public page may be accepted without a query, because queries at its version follow.
     is_search: bool,
     is_direct: bool,
-    /// The relay in use, and the state that applies only to it.
-    relay: Option<(usize, RelayProgress)>,
-    /// The number of times that the operation has turned to a relay.
-    relay_count: u32,
-    /// The index of the first relay that has refused the operation as overloaded. It is not asked again.
-    refusing_relay_index: Option<usize>,
-    /// The number of restarts that the relay in use has caused.
+    /// The relay in use.
+    relay_index: Option<usize>,
+    progress: RelayProgress,
+    /// One for each relay.
+    records: Vec<RelayRecord>,
+    last_refusal_index: usize,
+    last_failure_cause: FailureCause,
+    /// The number of times that every relay has failed the operation.
+    pass_count: u32,
+    /// The number of times that the operation has left a relay because another replied first.
+    move_count: u32,
+    lost_request_count: u32,
+    /// The number of restarts since a relay last failed for causing too many.
     expiry_count: u32,
     attempt: Option<RelayedAttempt>,
     early_query: Option<EarlyQuery>,
     prefix: PrefixState,
     /// Whether the driver has prepared the operation, which may then use a view as old as that of a search.
     is_prepared: bool,
-    /// The operation's own outstanding downloads, whose events will wake it.
-    download_count: usize,
-    restores_relay_at: Option<Duration>,
+    /// The first poll of the current round. Like the timers in `progress`, it is postponed by the operation's own delays.
+    round_started_at: Option<Duration>,
     /// When the next poll is due at the latest.
     wake_time: Option<Duration>,
-    /// Added to the timeouts for silence, because polls have been late.
-    silence_allowance: Duration,
 }
 
+/// The state that applies only to the relay in use.
 #[derive(Default)]
 struct RelayProgress {
     retries: Retries,
     /// When the operation began to wait for the current rows from this relay.
-    started_at: Option<Duration>,
+    started_at: Duration,
     /// A view that arrived earlier is too old. `None` until the current round first needs a view.
     min_view_time: Option<Duration>,
     /// Since when the relay's views have offered nothing usable, and when the next one is due.
     unusable_view: Option<(Duration, Duration)>,
+    /// The downloads that the operation awaits, and whether another operation has started each.
+    downloads: Vec<(Download, RequestStatus, bool)>,
+    missing_part_count: u32,
+    wait: Option<Wait>,
 }
 
-/// Why the state machine cannot simply continue.
+/// Why the state machine cannot simply continue. Failures and refusals are those of the relay in use.
 enum Interruption {
     WaitUntil(Duration),
+    RequestFailed,
+    /// The relay has replied to later requests, but not to the one sent at `sent_at`.
+    RequestLost {
+        sent_at: Duration,
+    },
     RelayFailed(FailureCause),
-    /// Holds the relay's index.
-    Overloaded(usize),
+    /// The relay with this index has replied while the one in use has not.
+    Move(usize),
+    Overloaded,
     GoDirect,
-    Refuse(RefusalReason),
+    /// Holds the time for which the relays accept no request.
+    Refuse(RefusalReason, Duration),
+}
+
+impl Interruption {
+    fn from_request_failure(cause: FailureCause) -> Self {
+        if cause == FailureCause::Unreachable { Self::RequestFailed } else { Self::RelayFailed(cause) }
+    }
 }
 
 impl RelayedFetch {
     /// Returns `None` if the session has no relays.
     pub fn start(session: &Session, is_search: bool, generate_seed: fn() -> [u8; 32]) -> Option<Self> {
-        session.lock().relays.as_ref()?;
+        let relay_count = session.lock().relays.as_ref()?.relays.len();
         Some(Self {
             session: session.clone(),
             rng: StdRng::from_seed(generate_seed()),
             outbox: VecDeque::new(),
             is_search,
             is_direct: false,
-            relay: None,
-            relay_count: 0,
-            refusing_relay_index: None,
+            relay_index: None,
+            progress: RelayProgress::default(),
+            records: (0..relay_count).map(|_| RelayRecord::default()).collect(),
+            last_refusal_index: 0,
+            last_failure_cause: FailureCause::AttemptsFailed,
+            pass_count: 0,
+            move_count: 0,
+            lost_request_count: 0,
             expiry_count: 0,
             attempt: None,
             early_query: None,
             prefix: PrefixState::Disabled,
             is_prepared: false,
-            download_count: 0,
-            restores_relay_at: None,
+            round_started_at: None,
             wake_time: None,
-            silence_allowance: Duration::ZERO,
         })
     }
 
@@ -129,7 +145,7 @@ impl RelayedFetch {
 
     /// Forgets the attempt of the previous round, if that has ended without it.
     pub fn start_round(&mut self) {
-        self.attempt = None;
+        (self.attempt, self.round_started_at) = (None, None);
         self.early_query.take_if(|query| matches!(query, EarlyQuery::Completed(_)));
     }
 
@@ -138,115 +154,88 @@ impl RelayedFetch {
     }
 
     pub fn handle_event(&mut self, event: RelayEvent) {
-        match event {
-            RelayEvent::DownloadEnded => self.download_count = self.download_count.saturating_sub(1),
-            RelayEvent::SlotFilled => {}
-            RelayEvent::Query { attempt_id, members, result } => {
-                if let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.plan.id == attempt_id) {
-                    attempt.record_result(members, result);
-                }
-            }
+        if let RelayEvent::Query { attempt_id, members, result } = event
+            && let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.plan.id == attempt_id)
+        {
+            attempt.record_result(members, result);
         }
     }
 
     /// `lookups` are those of the current round, which all await a row of one matrix at one version.
     pub fn poll(&mut self, lookups: &mut [&mut Lookup], now: Duration) -> RelayedStep {
-        let wake_delay = now.saturating_sub(self.wake_time.take().unwrap_or(now));
-        self.silence_allowance = self.silence_allowance.max(wake_delay * WAKE_DELAY_FACTOR);
-        let requirements = lookups[0].describe_requirements(now);
-        let allows_direct_path = self.session.lock().get_relays().allows_direct_path;
-        let deadline = self.compute_deadline(&requirements, now);
+        let own_delay = now.saturating_sub(self.wake_time.replace(now).unwrap_or(now));
+        self.postpone_timers(own_delay);
+        let (requirements, session) = (lookups[0].describe_requirements(now), self.session.clone());
+        let elapsed_time = now.saturating_sub(*self.round_started_at.get_or_insert(now));
+        let must_go_direct = session.lock().get_relays().allows_direct_path
+            && (requirements.renewal_count > MAX_RENEWAL_COUNT
+                || elapsed_time >= compute_relay_budget(requirements.timeout));
         let result = match self.attempt.take() {
             Some(attempt) if attempt.plan.incomplete_offer.is_some() => {
                 self.await_dictionary(attempt, &requirements, now)
             }
             Some(attempt) => self.await_answers(attempt, lookups, &requirements, now),
-            None if allows_direct_path && requirements.renewal_count > MAX_RENEWAL_COUNT => Err(Interruption::GoDirect),
-            None if allows_direct_path && deadline.is_some_and(|deadline| now >= deadline) => {
-                Err(Interruption::GoDirect)
-            }
-            None => self.advance_early_query(lookups, &requirements, now).unwrap_or_else(|| {
-                self.select_relay(&requirements, now).and_then(|()| self.start_attempt(lookups, &requirements, now))
-            }),
+            None if must_go_direct => Err(Interruption::GoDirect),
+            None => (self.advance_early_query(lookups, &requirements, now))
+                .unwrap_or_else(|| self.start_attempt(lookups, &requirements, now)),
         };
         match result {
             Ok(()) => {}
-            Err(Interruption::WaitUntil(_)) if deadline.is_some_and(|deadline| now >= deadline) => {
-                self.attempt = None;
-                self.record_relay_failure(FailureCause::TooSlow, now);
-                if allows_direct_path {
-                    self.go_direct(lookups);
-                }
+            Err(Interruption::WaitUntil(time)) => return self.wait_until(time, requirements.timeout, now),
+            Err(Interruption::GoDirect) => {
+                self.is_direct = true;
+                lookups.iter_mut().for_each(|lookup| lookup.set_relayed(false));
             }
-            Err(Interruption::WaitUntil(time)) if time > now && self.outbox.is_empty() => {
-                let time = deadline.map_or(time, |deadline| time.min(deadline));
-                return RelayedStep::WaitUntil(*self.wake_time.insert(time));
+            Err(Interruption::Refuse(reason, retry_delay)) => {
+                lookups.iter_mut().for_each(|lookup| lookup.refuse_relayed(reason.clone(), retry_delay));
             }
-            Err(Interruption::WaitUntil(_)) => {}
-            Err(Interruption::RelayFailed(cause)) => self.record_relay_failure(cause, now),
-            Err(Interruption::Overloaded(relay_index)) => self.handle_overload(relay_index, lookups, now),
-            Err(Interruption::GoDirect) => self.go_direct(lookups),
-            Err(Interruption::Refuse(reason)) => {
-                lookups.iter_mut().for_each(|lookup| lookup.refuse_relayed(reason.clone(), Duration::ZERO));
-            }
+            Err(interruption) => self.handle_relay_fault(session.lock().get_relays(), interruption, now),
         }
         RelayedStep::Changed
     }
 
-    /// Returns when the operation stops waiting, so that part of its time is left for the direct path, or else for another relay.
-    fn compute_deadline(&mut self, requirements: &RowRequirements, now: Duration) -> Option<Duration> {
-        let mut session = self.session.lock();
-        let relays = session.get_relays();
-        let started_at = match &mut self.relay {
-            _ if relays.allows_direct_path => requirements.started_at,
-            Some((_, progress)) if relays.count_working_relays() > 1 => *progress.started_at.get_or_insert(now),
-            _ => return None,
-        };
-        let remaining_time = (requirements.started_at + requirements.timeout).saturating_sub(started_at);
-        Some(started_at + remaining_time / RELAY_TIMEOUT_DIVISOR)
+    /// Time in which the client was suspended, lacked CPU time or did other work is no relay's fault.
+    fn postpone_timers(&mut self, delay: Duration) {
+        let RelayProgress { started_at, unusable_view, wait, .. } = &mut self.progress;
+        *started_at += delay;
+        self.round_started_at.iter_mut().for_each(|time| *time += delay);
+        unusable_view.iter_mut().for_each(|(since, _)| *since += delay);
+        wait.iter_mut().for_each(|wait| wait.postpone_timers(delay));
     }
 
-    /// Sets `self.relay`, and probes the failed relays that are due. No lookup waits for a probe.
-    fn select_relay(&mut self, requirements: &RowRequirements, now: Duration) -> Result<(), Interruption> {
+    fn wait_until(&mut self, time: Duration, timeout: Duration, now: Duration) -> RelayedStep {
         let session = self.session.clone();
         let mut state = session.lock();
-        let relays = state.get_relays();
-        if let Some(&(index, _)) = self.relay.as_ref().filter(|(index, _)| now < relays.relays[*index].retry_at) {
-            return Err(Interruption::Overloaded(index));
+        let deadline =
+            self.compute_relay_deadline(state.get_relays(), timeout).unwrap_or(time.max(now + MAX_POLL_INTERVAL));
+        if now >= deadline {
+            self.handle_relay_fault(state.get_relays(), Interruption::RelayFailed(FailureCause::TooSlow), now);
+        } else if time > now && self.outbox.is_empty() {
+            return RelayedStep::WaitUntil(*self.wake_time.insert(time.min(deadline).min(now + MAX_POLL_INTERVAL)));
         }
-        while let Some(index) = relays.take_probe_target(now) {
-            self.start_download(relays, index, Download::View(None), requirements, now);
-        }
-        let max_count = if relays.allows_direct_path {
-            MAX_RELAY_COUNT.min(relays.relays.len() as u32)
-        } else {
-            MAX_RELAY_COUNT_WITHOUT_FALLBACK
-        };
-        match relays.choose_relay_except(self.refusing_relay_index, &mut self.rng, now) {
-            Some(index) if now < relays.relays[index].retry_at => Err(Interruption::Overloaded(index)),
-            Some(index) if self.relay.as_ref().is_some_and(|(current, _)| *current == index) => Ok(()),
-            Some(index) if self.relay_count < max_count => {
-                (self.relay, self.relay_count) = (Some((index, RelayProgress::default())), self.relay_count + 1);
-                self.expiry_count = 0;
-                Ok(())
-            }
-            // The failure of the other relays may be the cause of that overload, which must not send every reader direct.
-            _ if let Some(index) = self.refusing_relay_index => Err(Interruption::Overloaded(index)),
-            _ if relays.allows_direct_path => Err(Interruption::GoDirect),
-            _ if self.relay_count >= max_count => {
-                let cause = relays.find_failure_cause().unwrap_or(FailureCause::AttemptsFailed);
-                Err(Interruption::Refuse(RefusalReason::RelaysFailed(cause.describe_cause())))
-            }
-            _ => {
-                self.relay = None;
-                let restoration_time =
-                    *self.restores_relay_at.get_or_insert(now + RESTORATION_DELAY * self.relay_count);
-                if now >= restoration_time {
-                    self.restores_relay_at = None;
-                    relays.restore_one_relay();
+        RelayedStep::Changed
+    }
+
+    /// Abandons whatever the operation has awaited from the relay in use. Masks that were sent there are never used again.
+    fn handle_relay_fault(&mut self, relays: &mut Relays, interruption: Interruption, now: Duration) {
+        (self.attempt, self.early_query, self.progress.downloads) = (None, None, Vec::new());
+        let Some(relay_index) = self.relay_index else { return };
+        match interruption {
+            Interruption::RequestFailed => {
+                match self.progress.wait.as_ref().and_then(|wait| wait.find_lost_request(now)) {
+                    Some(sent_at) => self.record_lost_request(relays, relay_index, sent_at, now),
+                    None => self.record_failed_request(relays, relay_index, now),
                 }
-                Err(Interruption::WaitUntil(restoration_time))
             }
+            Interruption::RelayFailed(cause) => self.record_relay_failure(relays, relay_index, cause, now),
+            Interruption::Overloaded => self.record_refusal(relays, relay_index),
+            Interruption::Move(index) => {
+                relays.relays[relay_index].record_failure(FailureCause::Silent, now);
+                self.move_count += 1;
+                self.use_relay(index, now);
+            }
+            Interruption::RequestLost { sent_at } => self.record_lost_request(relays, relay_index, sent_at, now),
+            Interruption::WaitUntil(_) | Interruption::GoDirect | Interruption::Refuse(..) => {}
         }
     }
 
@@ -266,26 +255,23 @@ impl RelayedFetch {
             lookups.iter_mut().for_each(|lookup| lookup.record_relayed_overtaking(now));
             return Ok(());
         }
+        let session = self.session.clone();
         if let Some(quorum) = attempt.find_verified_quorum(lookups) {
-            self.session.lock().get_relays().relays[relay_index].record_verified_row();
+            self.record_verified_row(session.lock().get_relays(), relay_index, now);
             let latency = now.saturating_sub(attempt.started_at);
             lookups.iter_mut().for_each(|lookup| lookup.accept_relayed_row(&snapshot, quorum.into(), latency, now));
-            self.relay = Some((relay_index, RelayProgress::default()));
             return Ok(());
         }
         if attempt.can_progress() {
-            let mut session = self.session.lock();
-            let relay = &session.get_relays().relays[relay_index];
-            let is_slow = relay.view.as_ref().is_some_and(|received| received.view.operator_load == OperatorLoad::Slow);
-            let min_timeout = if is_slow { RELAYED_QUERY_TIMEOUT } else { MIN_QUERY_SILENCE_TIMEOUT };
-            let timeout = min_timeout.max(relay.latency * QUERY_SILENCE_LATENCY_FACTOR);
-            let silent_at = attempt.started_at.max(relay.progress_at) + timeout + self.silence_allowance;
-            if now < silent_at {
-                self.attempt = Some(attempt);
-                return Err(Interruption::WaitUntil(silent_at));
-            }
-            if !attempt.has_reply() {
-                return Err(Interruption::RelayFailed(FailureCause::Silent));
+            let mut state = session.lock();
+            match self.await_requests(state.get_relays(), &attempt.requests, MIN_REQUEST_TIMEOUT, requirements, now) {
+                Interruption::WaitUntil(time) => {
+                    self.attempt = Some(attempt);
+                    return Err(Interruption::WaitUntil(time));
+                }
+                // The remaining operators of a full query are late.
+                Interruption::RequestLost { .. } if attempt.has_reply() => {}
+                interruption => return Err(interruption),
             }
         }
         self.end_attempt(&attempt, requirements, now)
@@ -299,16 +285,22 @@ impl RelayedFetch {
     ) -> Result<(), Interruption> {
         let (failure, is_full) = (attempt.failure, attempt.plan.is_full);
         if failure.is_overloaded {
-            return Err(Interruption::Overloaded(attempt.plan.relay_index));
+            return Err(Interruption::Overloaded);
         }
-        let Some((_, progress)) = &mut self.relay else { return Ok(()) };
+        for request in &attempt.requests {
+            if let RequestOutcome::Failed(cause) = request.get_outcome() {
+                return Err(Interruption::from_request_failure(cause));
+            }
+        }
+        let progress = &mut self.progress;
         // Only the full query shows that some honest operator does not serve a version.
         if is_full && failure.is_version_refused && requirements.pinned_manifest.is_some() {
-            (progress.retries, self.expiry_count) = (Retries::default(), self.expiry_count + 1);
-            if self.expiry_count >= MAX_RENEWAL_COUNT {
-                self.record_relay_failure(FailureCause::AttemptsFailed, now);
+            (progress.retries, self.expiry_count) = (Retries::default(), (self.expiry_count + 1) % MAX_RENEWAL_COUNT);
+            if self.expiry_count == 0 {
+                let (session, cause) = (self.session.clone(), FailureCause::AttemptsFailed);
+                self.record_relay_failure(session.lock().get_relays(), attempt.plan.relay_index, cause, now);
             }
-            return Err(Interruption::Refuse(requirements.select_expiry_refusal(now)));
+            return Err(Interruption::Refuse(requirements.select_expiry_refusal(now), Duration::ZERO));
         }
         progress.min_view_time =
             progress.min_view_time.max(Some(attempt.started_at).filter(|_| !failure.has_wrong_answer));
@@ -323,45 +315,11 @@ impl RelayedFetch {
         download: Download,
         requirements: &RowRequirements,
         now: Duration,
-    ) {
-        self.download_count += 1;
-        self.outbox.push_back(RelayExchange::for_download(
-            &self.session,
-            relays,
-            relay_index,
-            download,
-            requirements.timeout,
-            now,
-        ));
-    }
-
-    fn record_relay_failure(&mut self, cause: FailureCause, now: Duration) {
-        if let Some((index, _)) = self.relay.take() {
-            self.session.lock().get_relays().relays[index].record_failure(cause, now);
-        }
-    }
-
-    /// One relay's claim of an overload may be false or local, so the operation turns to another. The second refusal is final,
-    /// which bounds the requests in a real overload.
-    fn handle_overload(&mut self, relay_index: usize, lookups: &mut [&mut Lookup], now: Duration) {
-        if self.refusing_relay_index.is_none() {
-            (self.refusing_relay_index, self.relay) = (Some(relay_index), None);
-            return;
-        }
-        let mut session = self.session.lock();
-        let relays = session.get_relays();
-        let goes_direct = relays.draw_direct_path(relay_index, &mut self.rng);
-        let delay = relays.relays[relay_index].retry_at.saturating_sub(now);
-        drop(session);
-        if goes_direct {
-            self.go_direct(lookups);
-        } else {
-            lookups.iter_mut().for_each(|lookup| lookup.refuse_relayed(RefusalReason::Overloaded, delay));
-        }
-    }
-
-    fn go_direct(&mut self, lookups: &mut [&mut Lookup]) {
-        (self.is_direct, self.attempt) = (true, None);
-        lookups.iter_mut().for_each(|lookup| lookup.set_relayed(false));
+    ) -> RequestStatus {
+        let exchange =
+            RelayExchange::for_download(&self.session, relays, relay_index, download, requirements.timeout, now);
+        let status = exchange.get_status();
+        self.outbox.push_back(exchange);
+        status
     }
 }

@@ -14,6 +14,7 @@ mod offers;
 mod prefetched_view;
 mod query_prefix;
 mod relays;
+mod request_status;
 mod retries;
 
 pub use early_masks::PreparedQuery;

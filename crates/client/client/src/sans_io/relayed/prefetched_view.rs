@@ -15,15 +15,15 @@ impl Session {
         self.update_relay(relay_url, |relays, index| {
             let Ok(reply) = decode(body) else { return };
             relays.insert_view(index, reply, now, now);
-            (relays.current_index, relays.relays[index].latency, relays.relays[index].has_replied) =
-                (Some(index), latency, true);
+            relays.record_reply(index, true, now.saturating_sub(latency), now);
+            relays.current_index = Some(index);
         });
     }
 
     /// Records that the request had status 429, with the `Retry-After` header `retry_after`.
     pub fn import_rate_limit(&self, relay_url: &str, retry_after: Option<&str>, now: Duration) {
         self.update_relay(relay_url, |relays, index| {
-            relays.record_overload(index, parse_retry_after(retry_after), now)
+            relays.record_overload(index, parse_retry_after(retry_after), true, now)
         });
     }
 

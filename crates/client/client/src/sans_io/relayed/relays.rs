@@ -13,17 +13,15 @@ use tpir_table::{Hash, MatrixId};
 
 use super::keys::KeyCache;
 use super::offer::Offer;
+use super::request_status::RequestStatus;
 
-/// A relay that has failed is avoided for this long. Each failure before its next verified row doubles it.
-const MIN_AVOIDANCE: Duration = Duration::from_secs(1);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
+/// The least time between two probes of a relay that does not reply.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Operations skip the relays only if all were asked in vain this recently.
+const MAX_OUTAGE_AGE: Duration = Duration::from_secs(2);
 /// Bounds the time for which one false reply keeps a client from its relays.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
-/// After this many refusals in a row, every lookup that a relay refuses goes direct. Before, that fraction of them does.
-/// A relay that only refuses thus blocks nobody for good, and a real overload sends few readers to the operators.
-const MAX_OVERLOAD_COUNT: u32 = 32;
-/// A relay has failed once it has lacked this many parts that its own views name.
-const MAX_MISSING_PART_COUNT: u32 = 8;
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 const PART_CACHE_CAPACITY: usize = 24;
 
 /// Returns the time since the Unix epoch. Announcements expire by it, so it must advance while the device sleeps.
@@ -43,6 +41,10 @@ pub(in crate::sans_io) struct Relays {
     /// When an attempt last asked for the view to be included in its reply. `None` before the first attempt.
     pub(super) view_requested_at: Option<Duration>,
     pub(super) current_index: Option<usize>,
+    /// Present while every relay is failing. It is when all were last asked.
+    outage_checked_at: Option<Duration>,
+    /// An estimate for the client's own link, which includes the transfer of a view.
+    round_trip: Option<Duration>,
     /// The most recently used comes first.
     parts: VecDeque<(Hash, Bytes)>,
 }
@@ -51,23 +53,26 @@ pub(in crate::sans_io) struct Relays {
 pub(super) struct Relay {
     pub url: Arc<str>,
     pub view: Option<ReceivedView>,
-    /// The outstanding downloads, and when each started. Concurrent lookups share them.
-    pub downloads: Vec<(Download, Duration)>,
+    /// The outstanding downloads. Concurrent operations share them.
+    pub downloads: Vec<(Download, RequestStatus)>,
+    pub latest_view_request: Option<RequestStatus>,
     /// When bytes last arrived.
     pub progress_at: Duration,
-    /// The duration of the latest download of a view.
-    pub latency: Duration,
+    /// When a view or the reply to a query last arrived. A part may come from the driver's cache.
+    pub replied_at: Duration,
+    /// When the latest request with such a reply was sent.
+    pub answered_request_sent_at: Duration,
     /// Whether the next view must include its parts, because the relay has lacked one.
     pub needs_complete_view: bool,
-    /// Whether the latest request succeeded. The next may still fail once, on a connection that the relay has just closed.
-    pub has_replied: bool,
-    /// The relay has refused a request, and gets no other before this time.
+    /// The time that the relay's latest refusal has stated.
     pub retry_at: Duration,
-    failure: Option<Failure>,
-    /// These three count since the relay's last verified row.
-    failure_count: u32,
-    overload_count: u32,
-    missing_part_count: u32,
+    /// The relay gets no request of any operation before this time.
+    pub blocked_until: Duration,
+    /// The number of refusals since the relay's last verified row.
+    pub overload_count: u32,
+    verified_row_at: Option<Duration>,
+    /// The latest failure since the relay's last verified row, and its time.
+    failure: Option<(FailureCause, Duration)>,
 }
 
 pub(super) struct ReceivedView {
@@ -93,14 +98,16 @@ pub(super) enum FailureCause {
     Invalid,
     NoQuorum,
     BelowFloor,
+    /// The version that the caller asks for may not exist yet, so this says nothing about other operations.
+    BelowMinVersion,
     AttemptsFailed,
 }
 
-struct Failure {
-    cause: FailureCause,
-    recorded_at: Duration,
-    /// From this time a valid view ends the failure.
-    until: Duration,
+pub(super) enum OutageState {
+    Absent,
+    Current,
+    /// The caller must ask every relay for its view. It need not wait for the replies.
+    ProbesDue,
 }
 
 impl FailureCause {
@@ -114,6 +121,7 @@ impl FailureCause {
                 "it offers fewer than five operators with valid announcements, or its own, the operators' or this device's clock is wrong"
             }
             Self::BelowFloor => "its versions are older than one that this client has returned",
+            Self::BelowMinVersion => "its versions are older than min_version",
             Self::AttemptsFailed => "no five answers from it have verified",
         }
     }
@@ -140,77 +148,92 @@ impl Relays {
             recent_offers: VecDeque::new(),
             view_requested_at: None,
             current_index: None,
+            outage_checked_at: None,
+            round_trip: None,
             parts: VecDeque::new(),
         }
     }
 
-    /// Returns a relay that has not failed, and if possible one that accepts requests. The session keeps to one, and so to
-    /// one connection, until another has refused less.
-    pub(super) fn choose_relay(&mut self, rng: &mut StdRng, now: Duration) -> Option<usize> {
-        self.choose_relay_except(None, rng, now)
-    }
-
-    /// Like [`Self::choose_relay`], but never returns `excluded_index`.
-    pub(super) fn choose_relay_except(
-        &mut self,
-        excluded_index: Option<usize>,
+    /// Returns the best of the relays whose index satisfies `is_candidate`: one that accepts requests, and whose last failure
+    /// is the oldest. The session keeps to one, and so to one connection, until another has failed or refused less.
+    pub(super) fn find_best_relay(
+        &self,
+        is_candidate: &dyn Fn(usize) -> bool,
         rng: &mut StdRng,
         now: Duration,
     ) -> Option<usize> {
-        let relays = self.relays.iter().enumerate();
-        let working = relays.filter(|&(index, relay)| relay.failure.is_none() && Some(index) != excluded_index);
-        let ranks = working.map(|(index, relay)| {
-            (
-                (now < relay.retry_at, relay.overload_count, Some(index) != self.current_index, rng.random::<u32>()),
-                index,
-            )
+        let candidates = self.relays.iter().enumerate().filter(|&(index, _)| is_candidate(index));
+        let ranks = candidates.map(|(index, relay)| {
+            let (is_blocked, failed_at) = (now < relay.blocked_until, relay.failure.map(|(_, time)| time));
+            let is_other = Some(index) != self.current_index;
+            ((is_blocked, failed_at, relay.overload_count, is_other, rng.random::<u32>()), index)
         });
-        self.current_index = ranks.min().map(|(_, index)| index);
-        self.current_index
+        ranks.min().map(|(_, index)| index)
     }
 
-    pub(super) fn is_accepting_requests(&self, relay_index: usize, now: Duration) -> bool {
-        self.relays.get(relay_index).is_some_and(|relay| relay.failure.is_none() && now >= relay.retry_at)
+    /// Makes the result of [`Self::find_best_relay`] the relay to which the session keeps.
+    pub(super) fn choose_relay(
+        &mut self,
+        is_candidate: &dyn Fn(usize) -> bool,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Option<usize> {
+        self.find_best_relay(is_candidate, rng, now).inspect(|&index| self.current_index = Some(index))
     }
 
-    pub(super) fn count_working_relays(&self) -> usize {
-        self.relays.iter().filter(|relay| relay.failure.is_none()).count()
-    }
-
-    /// Returns a failed relay whose avoidance has ended, and from which no download is outstanding.
-    pub(super) fn take_probe_target(&mut self, now: Duration) -> Option<usize> {
-        self.relays.iter_mut().position(|relay| {
-            let is_due = relay.failure.as_ref().is_some_and(|failure| now >= failure.until.max(relay.retry_at));
-            relay.downloads.retain(|&(_, started_at)| !is_due || now < started_at + MAX_AVOIDANCE);
-            is_due && relay.downloads.is_empty()
-        })
-    }
-
-    /// Ends the oldest failure, so that repeated calls try each relay in turn. A client without the direct path has nothing
-    /// better to try.
-    pub(super) fn restore_one_relay(&mut self) {
-        let relay =
-            self.relays.iter_mut().min_by_key(|relay| relay.failure.as_ref().map(|failure| failure.recorded_at));
-        if let Some(relay) = relay.filter(|relay| relay.failure.is_some()) {
-            (relay.failure, relay.view, relay.downloads) = (None, None, Vec::new());
+    /// Records that every relay has failed an operation that began at `started_at`. That is no outage if one has served another.
+    pub(super) fn record_outage(&mut self, started_at: Duration, now: Duration) {
+        if self.relays.iter().all(|relay| !relay.has_served_since(started_at)) {
+            self.outage_checked_at = Some(now);
         }
     }
 
-    /// Returns the cause of the latest failure.
-    pub(super) fn find_failure_cause(&self) -> Option<FailureCause> {
-        let failures = self.relays.iter().filter_map(|relay| relay.failure.as_ref());
-        failures.max_by_key(|failure| failure.recorded_at).map(|failure| failure.cause)
+    pub(super) fn has_outage(&self, now: Duration) -> bool {
+        self.allows_direct_path && self.outage_checked_at.is_some_and(|time| now < time + MAX_OUTAGE_AGE)
     }
 
-    pub(super) fn record_overload(&mut self, relay_index: usize, retry_after: Duration, now: Duration) {
+    pub(super) fn check_outage(&mut self, now: Duration) -> OutageState {
+        if !self.has_outage(now) {
+            OutageState::Absent
+        } else if self.outage_checked_at.is_some_and(|time| now < time + PROBE_INTERVAL) {
+            OutageState::Current
+        } else {
+            self.outage_checked_at = Some(now);
+            OutageState::ProbesDue
+        }
+    }
+
+    /// Records the relay's well-formed reply to a request for a view, or to a query, that was sent at `sent_at`.
+    pub(super) fn record_reply(&mut self, relay_index: usize, is_view: bool, sent_at: Duration, now: Duration) {
+        let (relay, latency) = (&mut self.relays[relay_index], now.saturating_sub(sent_at));
+        (relay.replied_at, relay.answered_request_sent_at) = (now, relay.answered_request_sent_at.max(sent_at));
+        // A query also waits for the operators, so it can only correct the estimate after a late view.
+        let limit = self.round_trip.filter(|_| !is_view).unwrap_or(MAX_ROUND_TRIP);
+        self.round_trip = Some(latency.min(limit));
+        self.outage_checked_at.take_if(|_| is_view);
+    }
+
+    /// Returns zero before the first reply.
+    pub(super) fn get_round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
+    }
+
+    pub(super) fn record_verified_row(&mut self, relay_index: usize, now: Duration) {
         let relay = &mut self.relays[relay_index];
-        relay.overload_count += u32::from(now >= relay.retry_at);
-        relay.retry_at = relay.retry_at.max(now + retry_after.min(MAX_RETRY_AFTER));
+        (relay.verified_row_at, relay.failure, relay.overload_count) = (Some(now), None, 0);
+        (relay.needs_complete_view, self.outage_checked_at) = (false, None);
     }
 
-    /// Returns whether a lookup that the relay at `relay_index` refuses as overloaded goes direct instead.
-    pub(super) fn draw_direct_path(&self, relay_index: usize, rng: &mut StdRng) -> bool {
-        self.allows_direct_path && rng.random_range(0..MAX_OVERLOAD_COUNT) < self.relays[relay_index].overload_count
+    /// Records status 429, or else `overloaded`. From a relay that still answers this client's other queries, `overloaded`
+    /// refuses only its own operation.
+    pub(super) fn record_overload(&mut self, relay_index: usize, retry_after: Duration, is_429: bool, now: Duration) {
+        let (relay, retry_after) = (&mut self.relays[relay_index], retry_after.min(MAX_RETRY_AFTER));
+        relay.overload_count += u32::from(now >= relay.retry_at);
+        relay.retry_at = relay.retry_at.max(now + retry_after);
+        if is_429 || relay.verified_row_at.is_none_or(|time| now >= time + retry_after) {
+            relay.blocked_until = relay.retry_at;
+        }
+        (relay.progress_at, self.outage_checked_at) = (now, None);
     }
 
     /// Keeps the view of `reply` unless that of a later request has arrived.
@@ -245,38 +268,38 @@ impl Relays {
 }
 
 impl Relay {
-    /// The failures of concurrent lookups count once.
+    /// Later operations prefer other relays.
     pub fn record_failure(&mut self, cause: FailureCause, now: Duration) {
-        if self.failure.as_ref().is_none_or(|failure| now >= failure.until) {
-            let avoidance = MAX_AVOIDANCE.min(MIN_AVOIDANCE * (1 << self.failure_count.min(u8::BITS)));
-            (self.failure, self.failure_count) =
-                (Some(Failure { cause, recorded_at: now, until: now + avoidance }), self.failure_count + 1);
-        }
+        self.failure = Some((cause, now));
     }
 
-    pub fn record_failed_request(&mut self, now: Duration) {
-        if !std::mem::take(&mut self.has_replied) {
-            self.record_failure(FailureCause::Unreachable, now);
-        }
+    pub fn has_served_since(&self, time: Duration) -> bool {
+        self.verified_row_at > Some(time)
     }
 
-    /// A view that was only late restores the relay at once.
-    pub fn record_view_download(&mut self, requested_at: Duration, now: Duration) {
-        self.latency = now.saturating_sub(requested_at);
-        self.failure.take_if(|failure| failure.cause == FailureCause::Silent || now >= failure.until);
+    pub fn has_failed_since(&self, time: Duration) -> bool {
+        self.failure.is_some_and(|(_, failed_at)| failed_at > time)
     }
 
-    /// Behind a load balancer, the relay that named a part may not be the one that was asked for it. A cache may also
-    /// keep a damaged copy for good.
-    pub fn record_missing_part(&mut self, now: Duration) {
-        (self.view, self.needs_complete_view, self.missing_part_count) = (None, true, self.missing_part_count + 1);
-        if self.missing_part_count >= MAX_MISSING_PART_COUNT {
-            self.record_failure(FailureCause::Invalid, now);
-        }
+    /// Returns whether an operation has found the relay silent after `time`, and nothing has arrived since.
+    pub fn is_found_silent_since(&self, time: Duration) -> bool {
+        self.failure.is_some_and(|(cause, _)| cause == FailureCause::Silent)
+            && self.has_failed_since(time.max(self.progress_at))
     }
 
-    pub fn record_verified_row(&mut self) {
-        (self.failure_count, self.overload_count, self.missing_part_count) = (0, 0, 0);
-        self.needs_complete_view = false;
+    /// Returns whether the outstanding `request` may have been lost, so that a new operation should not share it.
+    pub fn is_stale(&self, request: &RequestStatus, now: Duration) -> bool {
+        now >= self.compute_stall_time(request) + PROBE_INTERVAL
+    }
+
+    /// Returns since when `request` has neither advanced nor been queued behind earlier requests. Behind a load balancer, the
+    /// replies to later requests may come from another relay.
+    pub fn compute_stall_time(&self, request: &RequestStatus) -> Duration {
+        let is_overtaken = self.answered_request_sent_at > request.sent_at;
+        request.get_progress_time().max(if is_overtaken { Duration::ZERO } else { self.progress_at })
+    }
+
+    pub fn find_download(&self, download: Download) -> Option<RequestStatus> {
+        self.downloads.iter().find(|(outstanding, _)| *outstanding == download).map(|(_, status)| status.clone())
     }
 }

@@ -1,7 +1,8 @@
 //! Which version and operators a relayed attempt uses, given the earlier attempts through the same relay.
 //!
-//! A lookup sends at most two quorum queries, and then one full query for each candidate, oldest first. The slowest honest
-//! operator's version is among the candidates, and the list stays fixed, so two liars cannot make all of them fail.
+//! Only evidence of a lie buys the full query, which is tried for each candidate, oldest first. The slowest honest operator's
+//! version is among the candidates, and the list stays fixed, so two liars cannot make all of them fail. Operators that are
+//! down or lack capacity cause further quorum queries, and one full query as the last resort.
 
 use std::sync::Arc;
 
@@ -16,12 +17,18 @@ use super::attempt::AttemptFailure;
 use super::offer::Offer;
 use crate::sans_io::session::SessionState;
 
-const MAX_QUORUM_FAILURE_COUNT: usize = 2;
+/// Two faulty operators can fail one quorum each. The other attempts allow for a passing lack of credit, and the limit keeps a
+/// lying relay from causing more.
+const MAX_QUORUM_FAILURE_COUNT: usize = 5;
+/// One version may have expired. A second refusal suggests false claims, which only the full query can get past.
+const MAX_VERSION_REFUSAL_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Retries {
     failed_operators: OperatorSet,
     quorum_failure_count: usize,
+    version_refusal_count: usize,
+    has_wrong_answer: bool,
     full_failure_count: usize,
     /// The candidates for the full queries that have not been tried, oldest first.
     untried_offers: Vec<Offer>,
@@ -29,20 +36,25 @@ pub(super) struct Retries {
 
 impl Retries {
     pub fn needs_full_query(&self) -> bool {
-        self.quorum_failure_count >= MAX_QUORUM_FAILURE_COUNT
+        // After a wrong answer, another quorum would probably include the liar too.
+        self.has_wrong_answer
+            || self.version_refusal_count >= MAX_VERSION_REFUSAL_COUNT
+            || self.quorum_failure_count >= MAX_QUORUM_FAILURE_COUNT
     }
 
     /// Returns whether the relay deserves another attempt.
     pub fn record_failure(&mut self, failure: AttemptFailure, is_full: bool) -> bool {
         self.failed_operators |= failure.operators;
-        if is_full {
-            self.untried_offers.drain(..self.untried_offers.len().min(1));
-            self.full_failure_count += 1;
-        } else {
-            // Another quorum would probably include the liar too.
-            self.quorum_failure_count += if failure.has_wrong_answer { MAX_QUORUM_FAILURE_COUNT } else { 1 };
+        self.has_wrong_answer |= failure.has_wrong_answer;
+        self.version_refusal_count += usize::from(failure.is_version_refused);
+        if !is_full {
+            self.quorum_failure_count += 1;
+            return true;
         }
-        self.full_failure_count < MAX_CANDIDATE_COUNT
+        self.untried_offers.drain(..self.untried_offers.len().min(1));
+        self.full_failure_count += 1;
+        // Another version does not help against a lack of capacity.
+        (self.has_wrong_answer || self.version_refusal_count > 0) && self.full_failure_count < MAX_CANDIDATE_COUNT
     }
 
     /// Returns the version for the next attempt, or `None` if `view` has none at or above `min_version`. `renewal_count` is
@@ -81,7 +93,8 @@ impl Retries {
     ) -> Option<Vec<(OperatorId, Arc<VerifiedKey>)>> {
         let ranks = draw_operator_ranks(view.operator_penalties, || rng.random());
         let (supporters, working) = (offer.list_operators(), OperatorSet::ALL - self.failed_operators);
-        let tiers = [supporters & working & view.preferred_operators, supporters & working, working, OperatorSet::ALL];
+        let preferred = supporters & view.preferred_operators;
+        let tiers = [preferred & working, supporters & working, working, preferred, OperatorSet::ALL];
         let member_count = if self.needs_full_query() { OPERATOR_COUNT } else { QUORUM_SIZE };
         let (mut keys, mut visited): ([Option<Arc<VerifiedKey>>; OPERATOR_COUNT], OperatorSet) = Default::default();
         for tier in tiers {

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tpir_client::{ClientConfig, EndpointPolicy, FetchedRow, Refusal, SearchResul
 use tpir_pir::OperatorId;
 use tpir_protocol::relay::RelayedQuery;
 use tpir_table::MatrixId;
+use tpir_table::synthetic::generate_key;
 
 use super::model::{Model, RelayedRequest, UNIX_ORIGIN};
 use crate::driver::{Response, START_TIME, SentRequest};
@@ -39,8 +41,12 @@ pub struct TestClient<'a> {
     pub wall_clock_offset_ms: i64,
     /// How late the client's timers fire.
     pub wake_delay: Duration,
+    /// The client does not run during this time. Its timers then fire before it reads any reply.
+    pub suspension: Range<Duration>,
     wall_clock: Arc<Mutex<Duration>>,
-    replies: VecDeque<(Duration, AnyExchange, Response)>,
+    /// Each exchange is with the index of the concurrent lookup that has started it.
+    replies: VecDeque<(Duration, (usize, AnyExchange), Response)>,
+    lookup_index: usize,
 }
 
 enum AnyExchange {
@@ -55,6 +61,18 @@ fn generate_seed() -> [u8; 32] {
 impl<'a> TestClient<'a> {
     pub fn new(model: &Model, direct_fallback: bool, respond: impl FnMut(&RelayedRequest) -> Response + 'a) -> Self {
         Self::from_config(model, &model.create_config(direct_fallback), EndpointPolicy::Sticky, respond)
+    }
+
+    /// `modify_response` gets each request with the honest relay's response.
+    pub fn with_relays(
+        model: &Model,
+        (relay_count, direct_fallback): (usize, bool),
+        mut modify_response: impl FnMut(&RelayedRequest, Response) -> Response + 'a,
+    ) -> Self {
+        let (config, mut relay) = (model.create_config_with_relays(relay_count, direct_fallback), model.clone());
+        Self::from_config(model, &config, EndpointPolicy::Sticky, move |request| {
+            modify_response(request, relay.handle_request(request))
+        })
     }
 
     pub fn with_honest_relays(model: &Model, direct_fallback: bool) -> Self {
@@ -88,7 +106,9 @@ impl<'a> TestClient<'a> {
             wall_clock_offset_ms: 0,
             wake_delay: Duration::ZERO,
             wall_clock,
+            suspension: Range::default(),
             replies: VecDeque::new(),
+            lookup_index: 0,
         }
     }
 
@@ -99,6 +119,50 @@ impl<'a> TestClient<'a> {
             self.fetch_row(self.reader.start_lookup(key.as_bytes(), 0, None, self.now))?.find_record().unwrap();
         assert!(outcome.record() == get_expected_record(key, outcome.version()).as_ref() && outcome.version() >= floor);
         Ok((outcome.version(), self.now - started_at))
+    }
+
+    /// Starts `lookup_count` lookups at intervals of `interval`, each with its own floor. Returns their latencies or refusals.
+    pub fn run_concurrent_lookups(&mut self, lookup_count: u32, interval: Duration) -> Vec<Result<Duration, Refusal>> {
+        let start_times = Vec::from_iter((0..lookup_count).map(|index| self.now + interval * index));
+        let mut wake_times = Vec::from_iter(start_times.iter().copied().map(Some));
+        let mut planners = Vec::from_iter(start_times.iter().map(|_| None));
+        let mut results = Vec::from_iter(start_times.iter().map(|_| Ok(Duration::MAX)));
+        while let Some((wake_time, mut index)) =
+            wake_times.iter().zip(0..).filter_map(|(time, index)| Some(((*time)?, index))).min()
+        {
+            let mut event = None;
+            match self.replies.pop_front_if(|(time, ..)| *time <= wake_time) {
+                Some((time, exchange, response)) => {
+                    index = exchange.0;
+                    event = Some(self.finish_exchange(time, exchange, response));
+                }
+                None => self.now = self.now.max(wake_time),
+            }
+            if wake_times.get(index).is_none_or(Option::is_none) || event.is_some() && planners[index].is_none() {
+                continue;
+            }
+            let key = generate_key(index as u64);
+            let planner = planners[index].get_or_insert_with(|| {
+                Reader { floor: Floor::default(), ..self.reader.clone() }.start_lookup(
+                    key.as_bytes(),
+                    0,
+                    None,
+                    self.now,
+                )
+            });
+            event.into_iter().for_each(|event| planner.handle_event(event));
+            self.lookup_index = index;
+            wake_times[index] = loop {
+                match self.poll_planner(planner) {
+                    PlannerStep::WaitUntil(time) => break Some(time),
+                    PlannerStep::FindRecord(_) => continue,
+                    PlannerStep::Refuse(refusal) => results[index] = Err(refusal),
+                    _ => results[index] = Ok(self.now - start_times[index]),
+                }
+                break None;
+            };
+        }
+        results
     }
 
     /// Runs the rounds of a preparation.
@@ -181,6 +245,21 @@ impl<'a> TestClient<'a> {
     /// Returns the next step that depends on a key or ends the operation.
     pub fn run_planner(&mut self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
         loop {
+            match self.poll_planner(planner) {
+                PlannerStep::WaitUntil(time) => {
+                    self.query_prefixes
+                        .extend(planner.take_query_prefix().and_then(|request| Some((self.now, request.body?))));
+                    self.deliver_next_reply(planner, time + self.wake_delay);
+                }
+                PlannerStep::Refuse(refusal) => return Err(refusal),
+                step => return Ok(step),
+            }
+        }
+    }
+
+    /// Sends the planner's requests, and returns its next other step.
+    fn poll_planner(&mut self, planner: &mut Planner) -> PlannerStep {
+        loop {
             self.update_wall_clock();
             match planner.poll(self.now) {
                 PlannerStep::Send(exchange) => {
@@ -200,14 +279,8 @@ impl<'a> TestClient<'a> {
                     self.schedule_reply(exchange.get_deadline(), AnyExchange::Operator(exchange), response);
                 }
                 PlannerStep::SendToRelay(exchange) => self.send_to_relay(exchange),
-                PlannerStep::WaitUntil(time) => {
-                    self.query_prefixes
-                        .extend(planner.take_query_prefix().and_then(|request| Some((self.now, request.body?))));
-                    self.deliver_next_reply(planner, time + self.wake_delay);
-                }
                 PlannerStep::PersistFloor(_) => {}
-                PlannerStep::Refuse(refusal) => return Err(refusal),
-                step => return Ok(step),
+                step => return step,
             }
         }
     }
@@ -230,10 +303,15 @@ impl<'a> TestClient<'a> {
     fn schedule_reply(&mut self, deadline: Duration, exchange: AnyExchange, response: Response) {
         let time = self.now.saturating_add(response.delay).min(deadline);
         let response = if time < deadline { response } else { Response::CONNECTION_REFUSED };
+        let exchange = (self.lookup_index, exchange);
         self.replies.insert(self.replies.partition_point(|(other, ..)| *other <= time), (time, exchange, response));
     }
 
     fn deliver_next_reply(&mut self, planner: &mut Planner, wake_time: Duration) {
+        let next_time = self.replies.front().map_or(wake_time, |(time, ..)| wake_time.min(*time));
+        if self.now < self.suspension.end && next_time >= self.suspension.start {
+            return self.now = self.suspension.end;
+        }
         let Some((time, exchange, response)) = self.replies.pop_front_if(|(time, ..)| *time <= wake_time) else {
             assert!(wake_time > self.now, "the planner would spin");
             return self.now = wake_time;
@@ -241,7 +319,12 @@ impl<'a> TestClient<'a> {
         planner.handle_event(self.finish_exchange(time, exchange, response));
     }
 
-    fn finish_exchange(&mut self, time: Duration, exchange: AnyExchange, response: Response) -> ExchangeEvent {
+    fn finish_exchange(
+        &mut self,
+        time: Duration,
+        (_, exchange): (usize, AnyExchange),
+        response: Response,
+    ) -> ExchangeEvent {
         self.now = self.now.max(time);
         let body = response.body.map(Into::into);
         match exchange {

@@ -167,8 +167,9 @@ fn lookups_do_not_wait_for_relays_that_have_failed_and_return_once_they_recover(
         assert!(client.run_lookup(&generate_key(1)).unwrap().1 <= 2 * ROUND_TRIP + QUERY_LATENCY);
         client.now += Duration::from_secs(1);
     }
-    assert!(client.direct_requests.last().unwrap().time < client.now - Duration::from_secs(10));
-    assert!(client.relay_requests.iter().filter(|request| request.time < recovery_time).count() <= 8);
+    assert!(client.direct_requests.last().unwrap().time < recovery_time + Duration::from_secs(2));
+    // Each of the two relays is probed once a second.
+    assert!(client.relay_requests.iter().filter(|request| request.time < recovery_time).count() <= 2 * 20);
 }
 
 #[test]

@@ -4,8 +4,10 @@ mod driver;
 mod model;
 
 mod early_masks;
+mod failover;
 mod faults;
 mod lookups;
 mod overload;
 mod query_prefix;
 mod root;
+mod silence;

@@ -63,6 +63,11 @@ pub fn create_reply(delay: Duration, body: impl Into<Vec<u8>>) -> Response {
     Response { delay, body: Some(body.into()), ..Response::CONNECTION_REFUSED }
 }
 
+/// Returns the index in [`Model::create_config_with_relays`] of the relay that gets `request`.
+pub fn get_relay_index(request: &RelayedRequest) -> usize {
+    request.url.trim_matches(|character: char| !character.is_ascii_digit()).parse().unwrap()
+}
+
 pub fn create_set(ids: &[u8]) -> OperatorSet {
     ids.iter().map(|&id| OperatorId::new(id).unwrap()).collect()
 }
@@ -93,6 +98,11 @@ impl Model {
         let RootUpdate { chain: root_chain, operators } = self.update.clone();
         let relay_urls = RELAY_URLS.map(Into::into).into();
         ClientConfig { root_chain, operators, relay_urls, direct_fallback: Some(direct_fallback), ..create_config() }
+    }
+
+    pub fn create_config_with_relays(&self, relay_count: usize, direct_fallback: bool) -> ClientConfig {
+        let relay_urls = (0..relay_count).map(|index| format!("https://relay-{index}.invalid")).collect();
+        ClientConfig { relay_urls, ..self.create_config(direct_fallback) }
     }
 
     /// Returns the deployment under the next root document, after `change`.

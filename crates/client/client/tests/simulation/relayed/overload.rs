@@ -8,7 +8,7 @@ use tpir_protocol::relay::{OperatorLoad, RelayedOutcome, RelayedReply};
 use tpir_table::synthetic::generate_key;
 
 use super::driver::{SEED, TestClient};
-use super::model::{Model, RELAY_URLS, RelayedRequest, create_reply};
+use super::model::{Model, RELAY_URLS, RelayedRequest, create_reply, get_relay_index};
 use crate::driver::Response;
 use crate::operator::ROUND_TRIP;
 use crate::table::{Table, format_title};
@@ -136,20 +136,67 @@ fn an_overload_is_refused_after_two_relays_however_many_are_listed() {
     assert_eq!(client.relay_requests.len(), 2);
 }
 
-/// The relay that is down has left its readers to the other one.
 #[test]
-fn an_overloaded_relay_beside_a_dead_one_sends_few_new_readers_to_the_operators() {
+fn one_refusing_relay_beside_failed_ones_blocks_no_reader() {
     let model = Model::new();
-    let goes_direct = |_: &u32| {
-        let mut refusing = create_refusing_relay(&model, 250);
-        let respond = |request: &RelayedRequest| match request.url == RELAY_URLS[0] {
-            true => Response::CONNECTION_REFUSED,
-            false => refusing(request),
-        };
-        TestClient::new(&model, true, respond).run_lookup(&generate_key(1)).is_ok()
-    };
-    let direct_count = (0..320).filter(goes_direct).count();
-    assert!((3..=20).contains(&direct_count), "{direct_count} of 320");
+    for (index, relay_count) in (0..24).zip([2, 3, 8].into_iter().cycle()) {
+        let (refuses_views, is_other_paused, mut refusing) =
+            (index & 1 != 0, index & 2 != 0, create_refusing_relay(&model, 250));
+        let mut client =
+            TestClient::with_relays(&model, (relay_count, true), |request, _| match get_relay_index(request) {
+                0 if refuses_views => Response { rate_limit: Some(Some("10")), ..Response::CONNECTION_REFUSED },
+                0 => refusing(request),
+                _ if is_other_paused => Response::SILENCE,
+                _ => Response::CONNECTION_REFUSED,
+            });
+        let (_, latency) = client.run_lookup(&generate_key(1)).unwrap();
+        assert!(latency < Duration::from_secs(if is_other_paused { 7 } else { 1 }), "case {index}: {latency:?}");
+    }
+}
+
+#[test]
+fn the_last_working_relay_is_asked_again_before_the_reader_goes_direct() {
+    let (model, mut is_first_query) = (Model::new(), true);
+    let mut refusing = create_refusing_relay(&model, 250);
+    let mut client = TestClient::with_relays(&model, (2, true), |request, response| match get_relay_index(request) {
+        0 if request.body.is_some() && std::mem::take(&mut is_first_query) => refusing(request),
+        0 => response,
+        _ => Response::CONNECTION_REFUSED,
+    });
+    assert!(client.run_lookup(&generate_key(1)).unwrap().1 >= Duration::from_millis(250));
+    assert_eq!((client.list_queries().len(), client.direct_requests.len()), (2, 0));
+}
+
+#[test]
+fn a_shed_query_refuses_only_its_own_lookup_of_a_busy_client() {
+    let (model, mut query_count) = (Model::new(), 0);
+    let mut refusing = create_refusing_relay(&model, 250);
+    let mut client = TestClient::with_relays(&model, (1, false), |request, response| {
+        query_count += u32::from(request.body.is_some());
+        if request.body.is_some() && query_count == 20 { refusing(request) } else { response }
+    });
+    let results = client.run_concurrent_lookups(60, Duration::from_millis(10));
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 1);
+}
+
+/// Operators without credit fail a query just as dead ones do.
+#[test]
+fn operators_that_fail_without_lying_cause_no_full_query_before_the_last_resort() {
+    for (failure_count, expected_full_count) in [(2, 0), (4, 0), (usize::MAX, 7)] {
+        let mut query_count = 0;
+        let mut client = TestClient::with_relays(&Model::new(), (1, true), |request, response| {
+            let Some(query) = request.decode_query().filter(|_| query_count < failure_count) else { return response };
+            query_count += 1;
+            let outcome = RelayedOutcome::Failed {
+                operators: [query.members[0].0].into_iter().collect(),
+                is_version_refused: false,
+            };
+            create_reply(ROUND_TRIP, encode(&RelayedReply { outcome, view: None }))
+        });
+        client.run_lookup(&generate_key(1)).unwrap();
+        let full_count = client.list_queries().iter().filter(|query| query.context.is_full).count();
+        assert_eq!((full_count, client.direct_requests.is_empty()), (expected_full_count, expected_full_count == 0));
+    }
 }
 
 #[test]

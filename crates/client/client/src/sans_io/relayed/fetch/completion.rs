@@ -10,10 +10,8 @@ use crate::sans_io::deferred::run_deferred_code;
 use crate::sans_io::lookup::{Lookup, RowRequirements};
 use crate::sans_io::relayed::early_masks::{CompletedQuery, EarlyMasks, PreparedQuery, QueryState};
 
-/// A relay cannot tell that one of only two or three members is late, so the reader gives up after this long without a byte.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// On a slow link, the timeout is this multiple of the view's latency instead, since the upload shows no progress.
-const SILENCE_LATENCY_FACTOR: u32 = 8;
+/// A relay cannot tell that one of only two or three members is late, so the reader does not wait as long as for a query.
+const MIN_COMPLETION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) enum EarlyQuery {
     Prepared(EarlyMasks),
@@ -49,6 +47,7 @@ impl RelayedFetch {
                 Some(masks).filter(|masks| masks.is_usable(&self.session, requirements, now))?
             }
         };
+        self.use_relay(masks.target.relay_index, now);
         if requirements.is_public_page && self.is_search {
             // This pins the search to the version of the masks.
             lookups[0].accept_relayed_row(&masks.target.snapshot, OperatorSet::default(), Duration::ZERO, now);
@@ -77,14 +76,12 @@ impl RelayedFetch {
             return None;
         }
         let state = query.verify_replies(lookups);
-        let mut session = self.session.lock();
-        let relay = &mut session.get_relays().relays[target.relay_index];
+        let session = self.session.clone();
         match state {
             QueryState::Failed => None,
-            QueryState::Overloaded => Some(Err(Interruption::Overloaded(target.relay_index))),
+            QueryState::Overloaded => Some(Err(Interruption::Overloaded)),
             QueryState::Verified => {
-                relay.record_verified_row();
-                drop(session);
+                self.record_verified_row(session.lock().get_relays(), target.relay_index, now);
                 let (members, latency) = (target.members.into_iter().collect(), now.saturating_sub(query.completed_at));
                 lookups
                     .iter_mut()
@@ -92,11 +89,16 @@ impl RelayedFetch {
                 Some(Ok(()))
             }
             QueryState::Pending => {
-                let timeout = MIN_SILENCE_TIMEOUT.max(relay.latency * SILENCE_LATENCY_FACTOR);
-                let silent_at = Some(query.completed_at.max(relay.progress_at) + timeout).filter(|&time| now < time)?;
-                let wake_time = if query.awaits_early_reply() { requirements.recheck_time } else { silent_at };
-                self.early_query = Some(EarlyQuery::Completed(query));
-                Some(Err(Interruption::WaitUntil(wake_time)))
+                let (mut session, requests) = (session.lock(), query.list_requests());
+                match self.await_requests(session.get_relays(), &requests, MIN_COMPLETION_TIMEOUT, requirements, now) {
+                    Interruption::WaitUntil(time) => {
+                        let time = if query.awaits_early_reply() { time.min(requirements.recheck_time) } else { time };
+                        self.early_query = Some(EarlyQuery::Completed(query));
+                        Some(Err(Interruption::WaitUntil(time)))
+                    }
+                    Interruption::RequestLost { .. } => None,
+                    interruption => Some(Err(interruption)),
+                }
             }
         }
     }

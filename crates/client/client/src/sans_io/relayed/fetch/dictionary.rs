@@ -36,8 +36,7 @@ impl SessionState {
     fn find_dictionary_download(&mut self, relay_index: usize, offer: &Offer) -> Option<Download> {
         let (parts, _) = offer.view.resolve_metadata(offer.candidate_index, MatrixId::Records)?;
         let download = Download::Part(parts.dictionary?);
-        let downloads = &self.get_relays().relays[relay_index].downloads;
-        downloads.iter().any(|(outstanding, _)| *outstanding == download).then_some(download)
+        self.get_relays().relays[relay_index].find_download(download).map(|_| download)
     }
 }
 
@@ -57,12 +56,13 @@ impl RelayedFetch {
         let result = match state.assemble_snapshot(&offer, MatrixId::Records) {
             Ok(snapshot) => {
                 (plan.snapshot, plan.incomplete_offer) = (snapshot, None);
+                self.progress.downloads.clear();
                 Ok(())
             }
             Err(SnapshotError::Invalid) => return Err(Interruption::RelayFailed(FailureCause::Invalid)),
             Err(SnapshotError::MissingParts(_)) => {
                 let Some(download) = state.find_dictionary_download(plan.relay_index, &offer) else { return Ok(()) };
-                match self.await_downloads(&mut state, plan.relay_index, &[download], requirements, now) {
+                match self.await_downloads(state.get_relays(), plan.relay_index, &[download], requirements, now) {
                     wait @ Interruption::WaitUntil(_) => Err(wait),
                     failure => return Err(failure),
                 }

@@ -1,5 +1,6 @@
 //! The steps before a relayed attempt: the view, the root document, the version, the metadata and the keys.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use tpir_pir::OperatorSet;
 use tpir_protocol::relay::View;
 use tpir_table::MatrixId;
 
+use super::silence::MIN_REQUEST_TIMEOUT;
 use super::{Interruption, RelayProgress, RelayedFetch};
 use crate::RefusalReason;
 use crate::sans_io::lookup::{Lookup, RowRequirements};
@@ -14,19 +16,18 @@ use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::relayed::attempt::{AttemptPlan, RelayedAttempt};
 use crate::sans_io::relayed::downloads::{Obstacle, compute_min_view_time};
 use crate::sans_io::relayed::offer::Offer;
-use crate::sans_io::relayed::relays::{Download, FailureCause};
+use crate::sans_io::relayed::relays::{Download, FailureCause, Relays};
+use crate::sans_io::relayed::request_status::{RequestOutcome, RequestStatus};
 use crate::sans_io::session::SessionState;
 
-/// A relay is silent if a download gets no byte for this long. A later reply restores it.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Replaces [`SILENCE_TIMEOUT`] for the last relay, because on a link that is merely slow the direct path is slower.
-const LAST_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A link that has brought another relay's view within this time is not merely slow.
-const FAST_LATENCY: Duration = Duration::from_millis(250);
+/// A relay has failed once it has lacked this many parts that its own views name.
+const MAX_MISSING_PART_COUNT: u32 = 8;
 /// How long views may lack five operators. The announcements disagree briefly after each root document.
 const NO_QUORUM_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long views may lack a version that is new enough. It exceeds the time for which a cache may keep a view.
 const LAG_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this many relays have failed an operation, the others get only the time for a new view.
+const MAX_AWAITED_RELAY_COUNT: usize = 2;
 const MIN_VIEW_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_VIEW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that keeps making lookups has the view included in a reply this often.
@@ -46,26 +47,31 @@ impl RelayedFetch {
         now: Duration,
     ) -> Result<(), Interruption> {
         if requirements.pinned_manifest.as_ref().is_some_and(|pinned| pinned.version < requirements.min_version) {
-            return Err(Interruption::Refuse(RefusalReason::NoCommonVersion { min_version: requirements.min_version }));
+            let reason = RefusalReason::NoCommonVersion { min_version: requirements.min_version };
+            return Err(Interruption::Refuse(reason, Duration::ZERO));
         }
-        let (session, (relay_index, mut progress)) =
-            (self.session.clone(), self.relay.take().expect("a relay is selected"));
+        let session = self.session.clone();
         let mut state = session.lock();
+        let relay_index = self.select_relay(state.get_relays(), requirements, now)?;
+        self.check_downloads()?;
+        let mut progress = mem::take(&mut self.progress);
         let preparation = self.prepare_attempt(&mut state, relay_index, &mut progress, requirements, now);
+        self.progress = progress;
         let preparation = preparation.map_err(|obstacle| match obstacle {
             Obstacle::Downloads(downloads) => {
-                self.await_downloads(&mut state, relay_index, &downloads, requirements, now)
+                self.await_downloads(state.get_relays(), relay_index, &downloads, requirements, now)
             }
             Obstacle::UnusableView(cause) => {
                 lookups.iter_mut().for_each(|lookup| lookup.record_relayed_lag(cause == FailureCause::BelowFloor));
-                await_next_view(&mut progress, cause, requirements, state.get_relays().allows_direct_path, now)
+                self.await_next_view(cause, requirements, state.get_relays().allows_direct_path, now)
             }
             Obstacle::Invalid => Interruption::RelayFailed(FailureCause::Invalid),
-            Obstacle::PinExpired => Interruption::Refuse(requirements.select_expiry_refusal(now)),
+            Obstacle::PinExpired => Interruption::Refuse(requirements.select_expiry_refusal(now), Duration::ZERO),
         });
         drop(state);
-        progress.unusable_view.take_if(|_| preparation.is_ok());
-        self.relay = Some((relay_index, progress));
+        if preparation.is_ok() {
+            (self.progress.unusable_view, self.progress.downloads) = (None, Vec::new());
+        }
         match preparation? {
             Preparation::PublicPage(snapshot) => {
                 lookups.iter_mut().for_each(|lookup| {
@@ -158,67 +164,85 @@ impl RelayedFetch {
         })
     }
 
+    /// Reports a failure among the downloads that the operation has waited for, whichever operation has started them.
+    fn check_downloads(&mut self) -> Result<(), Interruption> {
+        let progress = &mut self.progress;
+        let failure = progress.downloads.iter().find_map(|(download, status, _)| match status.get_outcome() {
+            RequestOutcome::Failed(cause) => Some((*download, cause)),
+            _ => None,
+        });
+        progress.downloads.retain(|(_, status, _)| failure.is_none() && status.is_pending());
+        match failure {
+            None => Ok(()),
+            Some((Download::View(_), cause)) => Err(Interruption::from_request_failure(cause)),
+            Some((Download::Part(_), _)) if progress.missing_part_count + 1 >= MAX_MISSING_PART_COUNT => {
+                Err(Interruption::RelayFailed(FailureCause::Invalid))
+            }
+            Some((Download::Part(_), _)) => {
+                progress.missing_part_count += 1;
+                Ok(())
+            }
+        }
+    }
+
     /// Starts those of `downloads` that no concurrent operation has started.
     pub(super) fn await_downloads(
         &mut self,
-        state: &mut SessionState,
+        relays: &mut Relays,
         relay_index: usize,
         downloads: &[Download],
         requirements: &RowRequirements,
         now: Duration,
     ) -> Interruption {
-        let (relays, mut started_at, mut is_shared) = (state.get_relays(), now, false);
+        let (earlier_downloads, mut requests) = (mem::take(&mut self.progress.downloads), Vec::<RequestStatus>::new());
         for &download in downloads {
-            match relays.relays[relay_index].downloads.iter().find(|(outstanding, _)| *outstanding == download) {
-                Some(&(_, time)) => (started_at, is_shared) = (started_at.min(time), true),
-                None => self.start_download(relays, relay_index, download, requirements, now),
+            let earlier = earlier_downloads.iter().find(|(other, status, _)| *other == download && status.is_pending());
+            let (status, is_shared) = match (earlier, relays.relays[relay_index].find_download(download)) {
+                (Some((_, status, is_shared)), _) => (status.clone(), *is_shared),
+                (None, Some(status)) if !relays.relays[relay_index].is_stale(&status, now) => (status, true),
+                (None, _) => (self.start_download(relays, relay_index, download, requirements, now), false),
+            };
+            requests.push(status.clone());
+            self.progress.downloads.push((download, status, is_shared));
+        }
+        match self.await_requests(relays, &requests, MIN_REQUEST_TIMEOUT, requirements, now) {
+            // Another operation's download causes no event for this one.
+            Interruption::WaitUntil(time) if self.progress.downloads.iter().any(|&(.., is_shared)| is_shared) => {
+                Interruption::WaitUntil(time.min(requirements.recheck_time))
+            }
+            interruption => interruption,
+        }
+    }
+
+    /// Polls for a usable view, at growing intervals, until the timeout of `cause`.
+    fn await_next_view(
+        &mut self,
+        cause: FailureCause,
+        requirements: &RowRequirements,
+        allows_direct_path: bool,
+        now: Duration,
+    ) -> Interruption {
+        let failed_count = self.records.iter().filter(|record| record.failure.is_some()).count();
+        let timeout = match cause {
+            _ if failed_count >= MAX_AWAITED_RELAY_COUNT => MIN_VIEW_POLL_INTERVAL,
+            FailureCause::BelowFloor => LAG_TIMEOUT,
+            _ => NO_QUORUM_TIMEOUT,
+        };
+        let (since, due_at) = self.progress.unusable_view.get_or_insert((now, now));
+        let (waited, gives_up_at) = (now.saturating_sub(*since), *since + timeout);
+        if now >= gives_up_at {
+            let awaits_new_version = cause == FailureCause::BelowFloor && requirements.min_version > requirements.floor;
+            match (awaits_new_version, allows_direct_path) {
+                (false, _) => return Interruption::RelayFailed(cause),
+                (true, true) => return Interruption::RelayFailed(FailureCause::BelowMinVersion),
+                (true, false) => {}
             }
         }
-        let (relay, is_last) = (&relays.relays[relay_index], relays.count_working_relays() == 1);
-        let is_link_fast = relays.relays.iter().enumerate().any(|(index, other)| {
-            index != relay_index
-                && other.view.is_some()
-                && (Duration::from_nanos(1)..FAST_LATENCY).contains(&other.latency)
-        });
-        let timeout = if is_last && !is_link_fast { LAST_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
-        let silent_at = started_at.max(relay.progress_at) + timeout.max(2 * relay.latency) + self.silence_allowance;
-        if now >= silent_at {
-            return Interruption::RelayFailed(FailureCause::Silent);
+        if now < *due_at {
+            return Interruption::WaitUntil(if now < gives_up_at { gives_up_at.min(*due_at) } else { *due_at });
         }
-        // Another operation's download causes no event for this one.
-        let awaits_other_operation = is_shared && self.download_count < relay.downloads.len();
-        Interruption::WaitUntil(if awaits_other_operation {
-            requirements.recheck_time.min(silent_at)
-        } else {
-            silent_at
-        })
+        *due_at = now + (waited / 4).clamp(MIN_VIEW_POLL_INTERVAL, MAX_VIEW_POLL_INTERVAL);
+        self.progress.min_view_time = Some(now + Duration::from_nanos(1));
+        Interruption::WaitUntil(now)
     }
-}
-
-/// Polls for a usable view, at growing intervals, until the timeout of `cause`.
-fn await_next_view(
-    progress: &mut RelayProgress,
-    cause: FailureCause,
-    requirements: &RowRequirements,
-    allows_direct_path: bool,
-    now: Duration,
-) -> Interruption {
-    let (since, due_at) = progress.unusable_view.get_or_insert((now, now));
-    let waited = now.saturating_sub(*since);
-    let gives_up_at = *since + if cause == FailureCause::BelowFloor { LAG_TIMEOUT } else { NO_QUORUM_TIMEOUT };
-    if now >= gives_up_at {
-        // The version that the caller asks for may not exist yet, which is no fault of the relay.
-        let awaits_new_version = cause == FailureCause::BelowFloor && requirements.min_version > requirements.floor;
-        match (awaits_new_version, allows_direct_path) {
-            (false, _) => return Interruption::RelayFailed(cause),
-            (true, true) => return Interruption::GoDirect,
-            (true, false) => {}
-        }
-    }
-    if now < *due_at {
-        return Interruption::WaitUntil(if now < gives_up_at { gives_up_at.min(*due_at) } else { *due_at });
-    }
-    *due_at = now + (waited / 4).clamp(MIN_VIEW_POLL_INTERVAL, MAX_VIEW_POLL_INTERVAL);
-    progress.min_view_time = Some(now + Duration::from_nanos(1));
-    Interruption::WaitUntil(now)
 }

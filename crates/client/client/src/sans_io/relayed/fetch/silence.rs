@@ -1,0 +1,204 @@
+//! The one rule for a request that a relay has not answered yet, whether it is a download, a query or a completion.
+//!
+//! Silence alone cannot tell a paused relay from slow operators or a slow link, so the operation compares. It first asks the
+//! same relay for its public view, and then other relays. It moves only if another replies and the first does not. No query
+//! is hedged: the attempt at the next relay has new masks.
+
+use std::time::Duration;
+
+use tpir_protocol::relay::{OperatorLoad, RELAYED_QUERY_TIMEOUT};
+
+use super::{Interruption, RelayedFetch};
+use crate::sans_io::lookup::RowRequirements;
+use crate::sans_io::relayed::relays::{Download, FailureCause, PROBE_INTERVAL, Relay, Relays};
+use crate::sans_io::relayed::request_status::{RequestOutcome, RequestStatus};
+
+/// The relay is probed after [`PROBE_ROUND_TRIP_COUNT`] round trips within these limits, and another after twice as long.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(150);
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(500);
+const PROBE_ROUND_TRIP_COUNT: u32 = 4;
+/// After this long without a byte, the relay and all that were probed in vain have failed. All are probed at half of it.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// On a slow link, both this and the timeout of a request are this many round trips, because the direct path is slower still.
+const TIMEOUT_ROUND_TRIP_COUNT: u32 = 20;
+/// An upload shows no progress. It is given one round trip, or [`MIN_PROBE_DELAY`] if that is less, for each so many bytes.
+const UPLOAD_BYTES_PER_ROUND_TRIP: usize = 8 << 10;
+/// A request to a relay that answers later ones is lost after this long, unless the view reports slow operators.
+pub(super) const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// The timers of the requests that an operation is waiting for.
+pub(super) struct Wait {
+    /// When the earliest of them was sent, which identifies the wait.
+    sent_at: Duration,
+    /// Since when the relay has sent nothing.
+    silent_since: Duration,
+    /// Since when the requests have neither advanced nor been queued behind earlier ones.
+    stalled_since: Duration,
+    /// The longest delay of a poll.
+    max_poll_delay: Duration,
+}
+
+impl Wait {
+    /// Returns when the requests were sent, if they have stalled for so long that an error is their driver's timeout.
+    pub fn find_lost_request(&self, now: Duration) -> Option<Duration> {
+        (now >= self.stalled_since + MIN_REQUEST_TIMEOUT).then_some(self.sent_at)
+    }
+
+    pub fn postpone_timers(&mut self, delay: Duration) {
+        (self.silent_since, self.stalled_since) = (self.silent_since + delay, self.stalled_since + delay);
+        self.max_poll_delay = self.max_poll_delay.max(delay);
+    }
+}
+
+impl RelayedFetch {
+    /// Applies the rule to `requests`, which are those of one step at the relay in use.
+    pub(super) fn await_requests(
+        &mut self,
+        relays: &mut Relays,
+        requests: &[RequestStatus],
+        min_timeout: Duration,
+        requirements: &RowRequirements,
+        now: Duration,
+    ) -> Interruption {
+        let relay_index = self.relay_index.expect("requests are awaited only at a selected relay");
+        let (round_trip, relay) = (relays.get_round_trip(), &relays.relays[relay_index]);
+        let &Wait { sent_at, silent_since, stalled_since, max_poll_delay } =
+            self.update_wait(relay, requests, round_trip, now);
+        let load = relay.view.as_ref().map_or(OperatorLoad::Light, |received| received.view.operator_load);
+        let link_timeout = RELAYED_QUERY_TIMEOUT.min(round_trip * TIMEOUT_ROUND_TRIP_COUNT);
+        let silence_timeout = MIN_SILENCE_TIMEOUT.max(link_timeout);
+        // A relay that has shown signs of life during this wait, or that reports load, gets fewer probes.
+        let probe_delay = if relay.progress_at > sent_at || load != OperatorLoad::Light {
+            PROBE_INTERVAL
+        } else {
+            // A client that lacks CPU time also handles replies late, and further connections would cost it more.
+            let round_trip = round_trip.max(max_poll_delay * 2).min(PROBE_INTERVAL);
+            (round_trip * PROBE_ROUND_TRIP_COUNT).clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY).max(round_trip)
+        };
+        // Each move costs the operators a query, so it doubles the delay of the next.
+        let hedge_delay = (probe_delay * (2 << self.move_count.min(u8::BITS))).min(silence_timeout / 2);
+        let [probes_at, hedges_at, probes_all_at, fails_at] =
+            [probe_delay, hedge_delay, silence_timeout / 2, silence_timeout].map(|delay| silent_since + delay);
+        let request_timeout = if load == OperatorLoad::Slow { RELAYED_QUERY_TIMEOUT } else { min_timeout };
+        let lost_at = stalled_since + request_timeout.max(link_timeout);
+        let is_overdue = now >= hedges_at || relay.is_found_silent_since(sent_at);
+
+        if !is_overdue && now >= lost_at {
+            return Interruption::RequestLost { sent_at };
+        }
+        self.collect_probes(relays, relay_index, now);
+        if is_overdue && let Some(index) = self.find_responsive_relay(relays, relay_index, silent_since, now) {
+            return Interruption::Move(index);
+        }
+        if now >= fails_at {
+            for index in 0..self.records.len() {
+                if self.records[index].probe.take().is_some() {
+                    self.record_relay_failure(relays, index, FailureCause::Silent, now);
+                }
+            }
+            return Interruption::RelayFailed(FailureCause::Silent);
+        }
+        if now >= probes_at {
+            self.probe_relay(relays, relay_index, requirements, now);
+        }
+        // After a refusal, further connections would add to the overload, until another relay has failed by its silence.
+        let has_refusal = self.records.iter().any(|record| record.refusal_count > 0);
+        if is_overdue
+            && (!has_refusal || self.records.iter().any(|record| record.failure == Some(FailureCause::Silent)))
+        {
+            self.probe_other_relays(relays, relay_index, now >= probes_all_at, requirements, now);
+        }
+        let timers = [probes_at, hedges_at, probes_all_at, lost_at].into_iter().filter(|&time| time > now);
+        // The reply to another operation's probe causes no event for this one.
+        Interruption::WaitUntil(
+            timers.fold(if is_overdue { requirements.recheck_time } else { fails_at }, Duration::min),
+        )
+    }
+
+    fn update_wait(&mut self, relay: &Relay, requests: &[RequestStatus], round_trip: Duration, now: Duration) -> &Wait {
+        let sent_at = requests.iter().map(|request| request.sent_at).min().unwrap_or(now);
+        self.progress.wait.take_if(|wait| wait.sent_at != sent_at);
+        let wait = self.progress.wait.get_or_insert_with(|| {
+            let upload_bytes: usize = requests.iter().map(|request| request.upload_bytes).sum();
+            let since = now + round_trip.min(MIN_PROBE_DELAY) * (upload_bytes / UPLOAD_BYTES_PER_ROUND_TRIP) as u32;
+            Wait { sent_at, silent_since: since, stalled_since: since, max_poll_delay: Duration::ZERO }
+        });
+        wait.silent_since = wait.silent_since.max(relay.progress_at);
+        let stall_times = requests.iter().map(|request| relay.compute_stall_time(request));
+        wait.stalled_since = stall_times.fold(wait.stalled_since, Duration::max);
+        wait
+    }
+
+    /// A failed probe of the relay in use is ignored, since the awaited requests show the same failure.
+    fn collect_probes(&mut self, relays: &mut Relays, relay_index: usize, now: Duration) {
+        for index in 0..self.records.len() {
+            let Some(probe) = self.records[index].probe.take_if(|probe| !probe.is_pending()) else { continue };
+            match probe.get_outcome() {
+                RequestOutcome::Failed(FailureCause::Unreachable) if index != relay_index => {
+                    self.record_failed_request(relays, index, now);
+                }
+                RequestOutcome::Failed(cause) if index != relay_index => {
+                    self.record_relay_failure(relays, index, cause, now);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns another relay that has replied after `time`.
+    fn find_responsive_relay(
+        &mut self,
+        relays: &mut Relays,
+        relay_index: usize,
+        time: Duration,
+        now: Duration,
+    ) -> Option<usize> {
+        let is_responsive =
+            Vec::from_iter(
+                relays.relays.iter().zip(&self.records).map(|(relay, record)| {
+                    record.is_candidate() && relay.replied_at > time && now >= relay.blocked_until
+                }),
+            );
+        relays.choose_relay(&|index| index != relay_index && is_responsive[index], &mut self.rng, now)
+    }
+
+    /// Keeps one probe of another relay outstanding, or with `probes_all` one of each.
+    fn probe_other_relays(
+        &mut self,
+        relays: &mut Relays,
+        relay_index: usize,
+        probes_all: bool,
+        requirements: &RowRequirements,
+        now: Duration,
+    ) {
+        let records = &self.records;
+        let is_candidate = |index: usize| index != relay_index && records[index].is_candidate();
+        let mut indices = Vec::from_iter((0..records.len()).filter(|&index| is_candidate(index)));
+        if !probes_all {
+            let has_probe = indices.iter().any(|&index| records[index].probe.is_some());
+            indices = Vec::from_iter(relays.find_best_relay(&is_candidate, &mut self.rng, now).filter(|_| !has_probe));
+        }
+        indices.into_iter().for_each(|index| self.probe_relay(relays, index, requirements, now));
+    }
+
+    /// Asks the relay for its view, unless a recent request has. A second probe is sent because the first may have been lost.
+    pub(super) fn probe_relay(
+        &mut self,
+        relays: &mut Relays,
+        relay_index: usize,
+        requirements: &RowRequirements,
+        now: Duration,
+    ) {
+        let (record, relay) = (&self.records[relay_index], &relays.relays[relay_index]);
+        if now < record.available_at.max(relay.blocked_until) {
+            return;
+        }
+        let probe = match &relay.latest_view_request {
+            Some(request) if request.is_pending() && now < request.sent_at + PROBE_INTERVAL => request.clone(),
+            // A request that fails at once must not be repeated at every poll.
+            Some(request) if now < request.sent_at + MIN_PROBE_DELAY => return,
+            _ => self.start_download(relays, relay_index, Download::View(None), requirements, now),
+        };
+        self.records[relay_index].probe = Some(probe);
+    }
+}
