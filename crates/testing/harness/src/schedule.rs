@@ -28,7 +28,7 @@ const TABLES: [(usize, usize, bool); 9] = [
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
 /// The last seed of each range of seeds, and the number of scenarios that it draws from. A new scenario therefore changes
 /// none of their schedules.
-const CATALOGUES: [(u64, usize); 4] = [(100, 49), (125, 54), (137, 58), (155, 67)];
+const CATALOGUES: [(u64, usize); 5] = [(100, 49), (125, 54), (137, 58), (155, 67), (156, 68)];
 
 #[derive(Debug, PartialEq)]
 pub struct Schedule {
@@ -108,7 +108,7 @@ mod tests {
     use crate::liar::Lie;
 
     fn generate_campaign() -> Vec<Schedule> {
-        (1..=155).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
+        (1..=156).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
     }
 
     #[test]

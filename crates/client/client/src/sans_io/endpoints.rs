@@ -37,7 +37,7 @@ pub enum EndpointPolicy {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
     Serving,
-    /// Lacks a version that three operators have.
+    /// Lacks a version that three operators have, or has a stalled feed and lacks one that a lookup needs.
     Lagging,
     Draining,
     Failed,

@@ -264,10 +264,14 @@ impl SessionState {
         }
     }
 
-    /// Makes the next heads try other replicas of the members of `round` that lack `version` although others have it.
+    /// Makes the next heads try other replicas of the members of `round` that lack `version`, if others have it or their
+    /// own feed has stalled.
     pub(super) fn mark_lagging_endpoints(&mut self, round: &Round, version: u64, now: Duration) {
         let is_behind = |id| self.statuses.get_range(id, now).is_some_and(|range| range.newest_version < version);
-        let lagging = round.list_successes().filter(|id| is_behind(id) && self.statuses.is_published(version, now));
+        let is_published = self.statuses.is_published(version, now);
+        let lagging = round
+            .list_successes()
+            .filter(|id| is_behind(id) && (is_published || self.statuses.is_feed_stalled(id, now)));
         self.mark_endpoints(round, lagging, Health::Lagging, now);
     }
 

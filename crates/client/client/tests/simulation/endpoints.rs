@@ -1,7 +1,7 @@
 //! The choice of replicas within an operator.
 
 use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use tpir_client::sans_io::Session;
 use tpir_protocol::lookup::Endpoint;
 
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
+use crate::failover::create_simulation;
 use crate::operator::Server;
-use crate::table::{create_config, format_address};
+use crate::table::{create_config, format_address, get_version_at};
 
 const INTERVAL: Duration = Duration::from_millis(20);
 
@@ -185,4 +186,23 @@ fn browser_treats_two_operators_without_a_url_as_down_and_rejects_a_third() {
     config.operators[6].browser_urls.clear();
     let error = Session::new(&config, EndpointPolicy::Browser).err().unwrap();
     assert_eq!(error.to_string(), "operator 2 has an empty `browser_urls` list");
+}
+
+#[test]
+fn reader_leaves_stalled_replicas_that_lack_its_floor_although_it_knows_no_current_one() {
+    for seed in 0..10 {
+        let mut stalled_endpoints = HashMap::new();
+        let mut simulation = create_simulation(seed, 2, EndpointPolicy::Sticky, |request| {
+            let first_endpoint = stalled_endpoints.entry(request.operator.index()).or_insert(request.endpoint.clone());
+            let is_feed_stalled = *first_endpoint == request.endpoint;
+            let lag = if is_feed_stalled { request.time - START_TIME + Duration::from_secs(5) } else { Duration::ZERO };
+            Server { is_feed_stalled, ..Server::with_lag(lag) }.handle_request(request)
+        });
+        simulation.floor.raise(get_version_at(START_TIME));
+        let completion = simulation.run_lookup("key-1");
+        assert!(
+            completion.result.is_ok() && completion.latency < Duration::from_secs(1),
+            "seed {seed}: {completion:?}"
+        );
+    }
 }

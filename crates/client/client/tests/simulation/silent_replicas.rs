@@ -187,3 +187,33 @@ fn reader_asks_no_further_endpoints_of_a_late_operator_while_others_are_overload
         }
     }
 }
+
+#[test]
+fn connected_reader_leaves_silent_replicas_within_a_second_if_all_of_its_queries_reach_them() {
+    for (seed, policy) in (0..12).zip(POLICIES.into_iter().cycle()) {
+        let (silence_time, mut silent_endpoints) = (START_TIME + Duration::from_secs(1), HashMap::new());
+        let mut simulation = create_simulation(seed, 2, policy, |request| {
+            let is_silent = request.time >= silence_time
+                && *silent_endpoints.entry(request.operator.index()).or_insert(request.endpoint.clone())
+                    == request.endpoint;
+            if is_silent { Response::SILENCE } else { respond_honestly(request) }
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok());
+        simulation.now = silence_time;
+        let completion = simulation.run_lookup("key-1");
+        let is_quick = completion.result.is_ok() && completion.latency < Duration::from_secs(1);
+        assert!(is_quick && !simulation.has_repeated_share(), "{policy:?}, seed {seed}: {completion:?}");
+    }
+}
+
+/// Asserts a known issue: such a reader knows nothing of its link.
+#[test]
+fn new_reader_whose_first_connections_are_all_silent_still_waits_a_second() {
+    let mut silent_endpoints = HashMap::new();
+    let mut simulation = create_simulation(0, 2, EndpointPolicy::Sticky, |request| {
+        let first_endpoint = silent_endpoints.entry(request.operator.index()).or_insert(request.endpoint.clone());
+        if *first_endpoint == request.endpoint { Response::SILENCE } else { respond_honestly(request) }
+    });
+    let completion = simulation.run_lookup("key-1");
+    assert!(completion.result.is_ok() && completion.latency >= Duration::from_secs(1), "{completion:?}");
+}

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tpir_client::ClientOptions;
 
-use crate::cluster::{LATENCY_LIMIT, TestCluster};
+use crate::cluster::{LATENCY_LIMIT, RELAY_COUNT, TestCluster};
 use crate::lying_relay::{LyingRelay, OVERLOAD_RETRY_AFTER, RelayLie};
 
 const NEW_READER_COUNT: usize = 40;
@@ -25,7 +25,10 @@ pub async fn run_lying_relay(
     let relay = LyingRelay::new(cluster, lie, relay_count).await?;
     cluster.client_routes.set_lying_relay(Some(relay.clone()));
     let result = match lie {
-        RelayLie::Refusals => tokio::join!(check_refusals(cluster, duration), sleep(duration)).0,
+        // The refusals of fewer relays may cause no outage, which the checks of every scenario cover.
+        RelayLie::Refusals if relay_count == RELAY_COUNT => {
+            tokio::join!(check_refusals(cluster, duration), sleep(duration)).0
+        }
         RelayLie::Replay | RelayLie::Collusion(_) => audit_pads(cluster, &relay, duration).await,
         _ => {
             sleep(duration).await;

@@ -168,6 +168,8 @@ pub enum Scenario {
     RelayPartition,
     /// The relays share the keys of three operators, steer readers to them and offer their keys as the others'
     RelayCollusion,
+    /// One relay refuses every lookup, and the other is killed
+    RelayRefusalsAndLoss,
 }
 
 impl Scenario {
@@ -239,6 +241,7 @@ impl Scenario {
                 | RelayLoss
                 | RelayPartition
                 | RelayCollusion
+                | RelayRefusalsAndLoss
         )
     }
 

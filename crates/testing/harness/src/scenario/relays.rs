@@ -26,6 +26,14 @@ pub fn add_relay_faults(builder: &mut Builder, scenario: Scenario, operators: &[
         Scenario::RelayReplay => builder.add_fault(LIE_SPAN, lie_at_all_relays(RelayLie::Replay)),
         Scenario::RelayKeySwap => builder.add_fault(LIE_SPAN, lie_at_all_relays(RelayLie::SwappedKeys)),
         Scenario::RelayRefusals => builder.add_fault(LIE_SPAN, lie_at_all_relays(RelayLie::Refusals)),
+        Scenario::RelayRefusalsAndLoss => {
+            builder.add_fault(LIE_SPAN, Fault::RelayLie { lie: RelayLie::Refusals, relay_count: 1 });
+            builder.add_faults(
+                Span { start: span.start, ..LIE_SPAN },
+                (1..RELAY_COUNT).map(NodeId::Relay).collect::<Vec<_>>(),
+                Fault::Kill,
+            );
+        }
         Scenario::RelayCollusion => {
             let colluders = *operators.first_chunk().expect("there are seven operators");
             builder.add_fault(LIE_SPAN, lie_at_all_relays(RelayLie::Collusion(colluders)));
