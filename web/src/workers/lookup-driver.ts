@@ -200,6 +200,7 @@ export class LookupDriver {
     let notifyReply: (() => void) | undefined;
     let isDone = false;
     let replyCount = 0;
+    const exchanges: Exchange[] = [];
     const handleEvent = (event: ExchangeEvent): void => {
       if (isDone) event.free();
       else planner.handleEvent(event);
@@ -214,14 +215,15 @@ export class LookupDriver {
       for (;;) {
         const step = planner.poll(performance.now());
         switch (step.kind) {
-          case "send":
+          case "send": {
             if (this.#isClosed) throw new Error("the client is closed");
             // The operation may have left the relay at which a preparation is waiting.
             this.#cancelForbiddenRequests(this.#preparatoryExchanges);
-            void this.#activity
-              .trackRequest(this.#runExchange(planner.takeExchange(), reportBytes))
-              .then(handleEvent, () => {});
+            const exchange = planner.takeExchange();
+            if (this.#transport.usesBrowserUrls) exchanges.push(exchange);
+            void this.#activity.trackRequest(this.#runExchange(exchange, reportBytes)).then(handleEvent, () => {});
             break;
+          }
           case "wait": {
             const prefix = planner.takeQueryPrefix();
             if (prefix && !this.#isClosed) this.#transport.startUpload?.(prefix);
@@ -247,6 +249,11 @@ export class LookupDriver {
             if (!outcome) throw new Error("the operation has no result");
             return outcome;
           default:
+            // Through a reply that it keeps open, such as that to a probe, a relay could time the work that follows.
+            for (const exchange of exchanges.splice(0)) {
+              const controller = this.#abortControllers.get(exchange);
+              if (controller && exchange.cancelIfRelayed()) controller.abort();
+            }
             // The next operation's requests must not wait for work that depends on a key.
             endStart?.();
             outcome = await runDecoderStep(step, planner);

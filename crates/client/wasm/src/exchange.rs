@@ -120,6 +120,14 @@ impl Exchange {
         Ok(())
     }
 
+    /// Returns whether this is a request to a relay. The driver must then cancel it, which is no failure of that relay.
+    #[wasm_bindgen(js_name = cancelIfRelayed)]
+    pub fn cancel_if_relayed(&mut self) -> bool {
+        let Destination::Relay(exchange) = &mut self.0 else { return false };
+        exchange.record_cancellation();
+        true
+    }
+
     #[wasm_bindgen(js_name = getDeadlineMs)]
     pub fn get_deadline_ms(&self) -> f64 {
         convert_to_milliseconds(match_exchange!(&self.0, |exchange| exchange.get_deadline()))

@@ -42,6 +42,7 @@ pub struct RelayExchange {
     status: RequestStatus,
     timeout: Duration,
     is_rate_limited: bool,
+    is_cancelled: bool,
     /// Whether the request only prepares a later operation.
     is_preparatory: bool,
     reply_slot: Option<ReplySlot>,
@@ -143,6 +144,7 @@ impl RelayExchange {
             progress: [Progress::new(now), Progress::new(now)],
             timeout,
             is_rate_limited: false,
+            is_cancelled: false,
             is_preparatory: false,
             reply_slot: None,
         }
@@ -185,6 +187,11 @@ impl RelayExchange {
         self.session.lock().get_relays().record_overload(self.relay_index, parse_retry_after(retry_after), true, now);
     }
 
+    /// Records that the driver cancels the request because its operation no longer needs it. Call it before [`Self::finish`].
+    pub fn record_cancellation(&mut self) {
+        self.is_cancelled = true;
+    }
+
     pub fn get_deadline(&self) -> Duration {
         let idle_timeout = Request::compute_idle_timeout(self.status.upload_bytes / tpir_pir::QUORUM_SIZE);
         self.progress[1].compute_deadline(idle_timeout, self.timeout.max(idle_timeout))
@@ -205,7 +212,7 @@ impl RelayExchange {
     /// `body` is `None` unless a complete reply with status 200 has arrived.
     pub fn finish(self, body: Option<Bytes>, now: Duration) -> ExchangeEvent {
         // A request that the client or a rate limit has ended says nothing about the relay's health.
-        let is_excused = body.is_none() && (self.is_rate_limited || !self.is_permitted());
+        let is_excused = body.is_none() && (self.is_rate_limited || self.is_cancelled || !self.is_permitted());
         let cause = if body.is_some() { FailureCause::Invalid } else { FailureCause::Unreachable };
         let mut session = self.session.lock();
         let relays = session.get_relays();

@@ -68,7 +68,7 @@ pub(super) struct Relay {
     pub retry_at: Duration,
     /// The relay gets no request of any operation before this time.
     pub blocked_until: Duration,
-    /// The number of refusals since the relay's last verified row.
+    /// The number of times that the relay has been blocked since its last verified row.
     pub overload_count: u32,
     verified_row_at: Option<Duration>,
     /// The latest failure since the relay's last verified row, and its time.
@@ -228,9 +228,9 @@ impl Relays {
     /// refuses only its own operation.
     pub(super) fn record_overload(&mut self, relay_index: usize, retry_after: Duration, is_429: bool, now: Duration) {
         let (relay, retry_after) = (&mut self.relays[relay_index], retry_after.min(MAX_RETRY_AFTER));
-        relay.overload_count += u32::from(now >= relay.retry_at);
         relay.retry_at = relay.retry_at.max(now + retry_after);
         if is_429 || relay.verified_row_at.is_none_or(|time| now >= time + retry_after) {
+            relay.overload_count += u32::from(now >= relay.blocked_until);
             relay.blocked_until = relay.retry_at;
         }
         (relay.progress_at, self.outage_checked_at) = (now, None);
