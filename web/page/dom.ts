@@ -10,3 +10,8 @@ export function getElement<T extends HTMLElement = HTMLElement>(id: string): T {
 export function readMetaJson<T>(id: string): T {
   return JSON.parse(getElement<HTMLMetaElement>(id).content);
 }
+
+/** Returns the absolute URL of the file that the `meta` element with `id` names. */
+export function readMetaUrl(id: string): string {
+  return new URL(getElement<HTMLMetaElement>(id).content, document.baseURI).href;
+}

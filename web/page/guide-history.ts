@@ -12,9 +12,10 @@ interface Entry {
   drawGuide?: () => void;
   /** Called if the reader goes back while `drawGuide` is absent. */
   onCancel?: () => void;
-  /** The state of the view that this entry covers. */
-  previousFocus: Element | null;
-  previousScrollY: number;
+  /** If `false`, the search view stays on the screen until `drawGuide` is present. */
+  coversView: boolean;
+  /** Restores the focus, the position and the open sections of the view that this entry covers. */
+  restoreView?: () => void;
 }
 
 const guide = getElement("guide");
@@ -25,43 +26,65 @@ function getHistoryIndex(): number {
   return typeof history.state === "number" ? history.state : 0;
 }
 
-function pushEntry(): Entry {
-  const entry = {
-    historyIndex: getHistoryIndex() + 1,
-    previousFocus: document.activeElement,
-    previousScrollY: scrollY,
-  };
+/** Returns the last entry if it has no guide, and otherwise a new one. */
+function getPendingEntry(): Entry {
+  const lastEntry = entries.at(-1);
+  if (lastEntry && !lastEntry.drawGuide) return lastEntry;
+  const entry = { historyIndex: getHistoryIndex() + 1, coversView: false };
   history.pushState(entry.historyIndex, "");
   entries.push(entry);
   return entry;
 }
 
-/** Covers the open guide with the progress of the next one. */
-export function showPendingGuide(onCancel: () => void): void {
-  pushEntry().onCancel = onCancel;
+/** A guide is drawn again when the reader returns to it, so its elements are saved by their indices. */
+function saveView(): () => void {
+  const listSections = (): HTMLDetailsElement[] => [...getElement("guide-text").querySelectorAll("details")];
+  const listLinks = (): Element[] => [...getElement("guide-text").querySelectorAll("a[href]")];
+  const [focus, savedScrollY, openStates] = [document.activeElement, scrollY, listSections().map(({ open }) => open)];
+  const linkIndex = focus ? listLinks().indexOf(focus) : -1;
+  return () => {
+    for (const [index, section] of listSections().entries()) section.open = openStates[index] ?? section.open;
+    const focusTarget = guide.hidden ? focus : (listLinks()[linkIndex] ?? getElement("guide-title"));
+    if (focusTarget instanceof HTMLElement) focusTarget.focus({ preventScroll: true });
+    scrollTo(0, savedScrollY);
+  };
+}
+
+function coverView(entry: Entry): void {
+  if (!entry.coversView) Object.assign(entry, { coversView: true, restoreView: saveView() });
   updateView();
-  backButtons[0]?.focus();
   scrollTo(0, 0);
 }
 
+/** Adds the history entry of a guide that is loading, so that the browser's Back calls `onCancel` and stays on the page. */
+export function reserveEntry(onCancel: () => void): void {
+  getPendingEntry().onCancel = onCancel;
+}
+
+/** Covers the open guide with the progress of the next one. */
+export function showPendingGuide(): void {
+  coverView(getPendingEntry());
+  backButtons[0]?.focus({ preventScroll: true });
+}
+
 export function showGuide(drawGuide: () => void): void {
-  const lastEntry = entries.at(-1);
-  (lastEntry && !lastEntry.drawGuide ? lastEntry : pushEntry()).drawGuide = drawGuide;
-  updateView();
-  getElement("guide-title").focus();
-  scrollTo(0, 0);
+  coverView(Object.assign(getPendingEntry(), { drawGuide }));
+  getElement("guide-title").focus({ preventScroll: true });
 }
 
 /** Forgets all guides after the first `keptCount`. */
 export function closeGuides(keptCount = 0): void {
   const closedEntries = entries.splice(keptCount);
   const [firstEntry] = closedEntries;
-  if (!firstEntry) return;
   for (const { drawGuide, onCancel } of closedEntries) if (!drawGuide) onCancel?.();
+  if (!firstEntry?.coversView) return;
   updateView();
-  const focusTarget = keptCount > 0 ? getElement("guide-title") : firstEntry.previousFocus;
-  if (focusTarget instanceof HTMLElement) focusTarget.focus({ preventScroll: true });
-  scrollTo(0, firstEntry.previousScrollY);
+  firstEntry.restoreView?.();
+}
+
+/** Returns to the page's first entry. Back would otherwise do nothing for each guide that `closeGuides` has forgotten. */
+export function rewindHistory(): void {
+  if (getHistoryIndex() > 0) history.go(-getHistoryIndex());
 }
 
 function updateView(): void {

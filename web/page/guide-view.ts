@@ -4,6 +4,7 @@ import type * as Renderer from "../src/renderer/index.js";
 import { renderTitle } from "../src/renderer/title.js";
 import { getElement } from "./dom.js";
 import { closeLinkDialog, openLinkDialog } from "./link-dialog.js";
+import { markLinks } from "./link-styles.js";
 import { translation } from "./localization.js";
 import { describeNearbyKey } from "./nearby-keys.js";
 import { closeShareDialog, openShareDialog } from "./share-dialog.js";
@@ -30,7 +31,9 @@ export function drawGuide(
   Object.assign(getElement("guide-note"), { hidden: !nearbyList, textContent: nearbyList?.note ?? "" });
   getElement("guide-verification").textContent = notice;
   renderTitle(getElement("guide-key"), key);
-  getElement("share").onclick = () => openShareDialog(key);
+  // The key of a map cell is the reader's position, which the reader has never seen or typed.
+  getElement("share").hidden = nearbyList?.source === "position";
+  getElement("share").onclick = () => openShareDialog(key, nearbyList?.source === "postcode");
   const options = { onExternalLink: openLinkDialog, onKeyLink, headingLevel: HEADING_LEVEL, messages: translation };
   const isText = renderRecord(getElement("guide-text"), record, options);
   const title = decodeTitle(record) || findLeadingHeading();
@@ -38,6 +41,7 @@ export function drawGuide(
   if (title && !record.title) renderRecord(getElement("guide-text"), { ...record, title }, options);
   if (title) renderTitle(getElement("guide-title"), title, record.language);
   else renderTitle(getElement("guide-title"), nearbyList?.title ?? key);
+  markLinks(getElement("guide-text"));
   getElement("guide-binary").hidden = isText;
   if (!isText) downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
 }

@@ -6,6 +6,7 @@ import type { LookupResult } from "../src/types.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./errors.js";
 import { openLinkDialog } from "./link-dialog.js";
+import { markLinks } from "./link-styles.js";
 import { formatMessage, translation } from "./localization.js";
 import { settings } from "./settings.js";
 import { showMessage } from "./status.js";
@@ -14,28 +15,41 @@ export interface HomeOptions {
   /** Resolves to whether the record is fetched without the reader's request. */
   pendingStart: Promise<boolean>;
   fetchRecord: (key: string) => Promise<LookupResult>;
-  pendingRenderer: Promise<typeof Renderer>;
+  loadRenderer: () => Promise<typeof Renderer>;
   onKeyLink: (key: string) => void;
 }
 
-export function connectHome({ pendingStart, fetchRecord, pendingRenderer, onKeyLink }: HomeOptions): void {
+export interface HomeView {
+  /** Replaces a record that may lack an edit with the button that fetches it. A request would show operators the caller. */
+  hideOutdatedRecord(): void;
+}
+
+/** An edit is in every lookup that starts this long after it. */
+const MAX_RECORD_AGE_MS = 60_000;
+
+export function connectHome({ pendingStart, fetchRecord, loadRenderer, onKeyLink }: HomeOptions): HomeView {
   const key = translation.homeKey ?? settings.homeKey;
-  if (!key) return;
+  if (!key) return { hideOutdatedRecord: () => {} };
   const button = getElement("home-button");
   let isLoading = false;
+  /** Absent unless the record is shown. The monotonic clock stops while a device sleeps. */
+  let requestTime: { wallMs: number; monotonicMs: number } | undefined;
   /** Returns the message for a failure. */
   const loadHome = async (): Promise<string | undefined> => {
     isLoading = true;
+    const startTime = { wallMs: Date.now(), monotonicMs: performance.now() };
     try {
       const [result, { decodeTitle, renderRecord, renderTitle }] = await Promise.all([
         fetchRecord(key),
-        pendingRenderer,
+        loadRenderer(),
       ]);
       if (result.status !== "found") return formatMessage("notFound", { version: result.version });
       const title = decodeTitle(result) ?? "";
       renderTitle(Object.assign(getElement("home-title"), { hidden: !title }), title, result.language);
       const options = { onExternalLink: openLinkDialog, onKeyLink, headingLevel: title ? 3 : 2, messages: translation };
       renderRecord(getElement("home-text"), result, options);
+      markLinks(getElement("home-text"));
+      requestTime = startTime;
       if (document.activeElement === button) getElement("home").focus();
       button.hidden = true;
       return undefined;
@@ -57,4 +71,13 @@ export function connectHome({ pendingStart, fetchRecord, pendingRenderer, onKeyL
     .then(async (startsNow) => {
       button.hidden = startsNow && !(await loadHome());
     });
+  const hideOutdatedRecord = (): void => {
+    if (!requestTime) return;
+    const ageMs = Math.max(Date.now() - requestTime.wallMs, performance.now() - requestTime.monotonicMs);
+    if (ageMs < MAX_RECORD_AGE_MS) return;
+    requestTime = undefined;
+    getElement("home-text").replaceChildren();
+    [getElement("home-title").hidden, button.hidden] = [true, false];
+  };
+  return { hideOutdatedRecord };
 }

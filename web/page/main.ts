@@ -1,10 +1,11 @@
 // Connects the page's controls to the client. It puts no term, key or title in the URL, the history or the tab's title.
 
-import type { Client, OperationOptions } from "../src/browser.js";
+import { type Client, type OperationOptions, RefusalError } from "../src/browser.js";
 import { renderTitle } from "../src/renderer/title.js";
+import { clearForms } from "./clear-button.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./errors.js";
-import { closeGuides, showGuide, showPendingGuide } from "./guide-history.js";
+import { closeGuides, reserveEntry, rewindHistory, showGuide, showPendingGuide } from "./guide-history.js";
 import { drawGuide } from "./guide-view.js";
 import { connectHome } from "./home-view.js";
 import { formatMessage } from "./localization.js";
@@ -12,14 +13,23 @@ import { createPostcodeKey, describeNearbyKey, locateCell, MAX_POSITION_ERROR_KM
 import { describeResults, showHits } from "./results-view.js";
 import { createSearchFilter } from "./search-filter.js";
 import { settings } from "./settings.js";
-import { takeSharedKey } from "./shared-link.js";
-import { config, pendingClient, pendingRenderer, runRequest } from "./startup.js";
-import { showMessage, startProgress, updateProgress } from "./status.js";
+import { createSharedUrl, readSharedKey, removeFragment } from "./shared-link.js";
+import { config, loadRenderer, pendingClient, recoverLateResult, runRequest } from "./startup.js";
+import { scrollToOutcome, showMessage, startProgress, updateProgress } from "./status.js";
 import { warmUpDrawing } from "./warm-up.js";
 
 interface Action {
   kind: "searching" | "opening" | "locating";
   text: string;
+  /** Such an action leaves its key in the address until the page's code has loaded, so that a reload repeats it. */
+  isSharedLink?: boolean;
+}
+
+interface GuideOptions {
+  absenceMessage?: "notFound" | "linkNotFound" | "removedGuide";
+  /** The lookup is the same, and this text is shown instead of its result. */
+  formatRefusal?: (() => string) | undefined;
+  isSharedLink?: boolean;
 }
 
 /** The action whose outcome the reader is waiting for. */
@@ -36,29 +46,57 @@ async function runAction<T>(
 ): Promise<void> {
   // A double tap makes one request.
   if (currentAction?.kind === action.kind && currentAction.text === action.text) return;
-  currentAction = action;
-  hasStartedAction = true;
+  startAction(action);
   startProgress(action.kind);
+  scrollToOutcome();
+  const isAwaited = (): boolean => currentAction === action;
+  const options: OperationOptions = {
+    onProgress: ({ receivedByteCount }) => isAwaited() && updateProgress(receivedByteCount),
+  };
   try {
-    const result = await runRequest((client) =>
-      request(client, {
-        onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
-      }),
-    );
-    if (currentAction === action) showResult(result);
+    const result = await runRequest((client) => request(client, options), isAwaited);
+    if (!isAwaited()) return;
+    removeFragment();
+    showResult(result);
   } catch (error) {
-    if (currentAction === action) showMessage("alert", describeError(error));
-  } finally {
-    if (currentAction === action) currentAction = undefined;
+    if (!isAwaited()) return;
+    // These messages ask for a reload.
+    const needsReload = !(error instanceof RefusalError) || error.code === "outdated_config";
+    if (needsReload && action.isSharedLink) history.replaceState(history.state, "", createSharedUrl(action.text));
+    const retryAction = (): void => void runAction({ ...action }, request, showResult);
+    showMessage("alert", describeError(error), needsReload ? undefined : retryAction);
   }
+  currentAction = undefined;
+  scrollToOutcome();
+}
+
+/** If the reader goes back from a guide that is loading, its lookup still runs to its end, and its outcome is not shown. */
+function startAction(action: Action): void {
+  [currentAction, hasStartedAction] = [action, true];
+  if (action.isSharedLink) {
+    // Chromium ignores a change of the address once the reader is leaving. The action reports a failure.
+    Promise.all([pendingClient, loadRenderer()]).then(
+      () => currentAction === action && removeFragment(),
+      () => {},
+    );
+    return;
+  }
+  removeFragment();
+  if (action.kind === "searching") return;
+  reserveEntry(() => {
+    currentAction = undefined;
+    showMessage("status", resultsDescription);
+  });
 }
 
 function searchTitles(term: string): Promise<void> {
   clearResults();
+  home.hideOutdatedRecord();
   const kind = getElement<HTMLSelectElement>("kind").value;
   return runAction(
     { kind: "searching", text: `${kind} ${term}` },
-    (client, options) => client.search(term, { ...options, preparesGet: true, filter: createSearchFilter(kind) }),
+    (client, options) =>
+      recoverLateResult(client.search(term, { ...options, preparesGet: true, filter: createSearchFilter(kind) })),
     (results) => {
       resultsDescription = describeResults(results);
       showMessage("status", resultsDescription);
@@ -73,20 +111,18 @@ function clearResults(): void {
 }
 
 function openHit(key: string): Promise<void> {
-  return openGuide(key, "removedGuide");
+  return openGuide(key, { absenceMessage: "removedGuide" });
 }
 
-/** With a `refusal`, the lookup is the same, and that text is shown instead of its result. */
 function openGuide(
   key: string,
-  absenceMessage: "notFound" | "removedGuide" = "notFound",
-  refusal?: () => string,
+  { absenceMessage = "notFound", formatRefusal, isSharedLink = false }: GuideOptions = {},
 ): Promise<void> {
   return runAction(
-    { kind: "opening", text: key },
-    (client, options) => Promise.all([client.get(key, options), pendingRenderer]),
+    { kind: "opening", text: key, isSharedLink },
+    (client, options) => Promise.all([recoverLateResult(client.get(key, options)), loadRenderer()]),
     ([result, renderer]) => {
-      if (refusal) return showMessage("alert", refusal());
+      if (formatRefusal) return showMessage("alert", formatRefusal());
       if (result.status !== "found") {
         const messageName = describeNearbyKey(key)?.absenceMessage ?? absenceMessage;
         return showMessage("status", formatMessage(messageName, { version: result.version }));
@@ -98,42 +134,36 @@ function openGuide(
   );
 }
 
-/** If the reader goes back, the lookup still runs to its end, and its outcome is not shown. */
 function followKeyLink(key: string): void {
-  showPendingGuide(() => {
-    currentAction = undefined;
-    showMessage("status", resultsDescription);
-  });
-  void openGuide(key);
+  showPendingGuide();
+  void openGuide(key, { absenceMessage: "linkNotFound" });
 }
 
 async function openNearestClinics(): Promise<void> {
   const action: Action = { kind: "locating", text: "" };
-  currentAction = action;
+  startAction(action);
   showMessage("status", formatMessage("locating"));
+  scrollToOutcome();
   const cell = await locateCell();
   if (currentAction !== action) return;
   if (cell) {
     // The accuracy depends on the position, so it must change neither whether the lookup is made nor when.
     const formatRefusal = () => formatMessage("errorPositionAccuracy", { distance: Math.ceil(cell.errorKm) });
-    return openGuide(cell.key, "notFound", cell.errorKm <= MAX_POSITION_ERROR_KM ? undefined : formatRefusal);
+    return openGuide(cell.key, { formatRefusal: cell.errorKm <= MAX_POSITION_ERROR_KM ? undefined : formatRefusal });
   }
   currentAction = undefined;
   showMessage("alert", formatMessage("errorLocation"));
+  scrollToOutcome();
 }
 
-/** The key stays in its field, so that the reader can repeat a lookup that was refused. */
+/** The relay knows when the page has loaded, so nothing lays out the key before its query has left. */
 function openSharedLink(): void {
-  const key = takeSharedKey();
+  const key = readSharedKey();
   if (key === undefined) return;
   clearPage();
-  if (key === null) {
-    showMessage("alert", formatMessage("invalidLink"));
-    return;
-  }
-  void openGuide(key);
-  getElement<HTMLInputElement>("key").value = key;
-  getElement<HTMLDetailsElement>("key-details").open = true;
+  if (key !== null) return void openGuide(key, { absenceMessage: "linkNotFound", isSharedLink: true });
+  removeFragment();
+  showMessage("alert", formatMessage("invalidLink"));
 }
 
 function connectForm(formId: string, inputId: string, action: (text: string) => Promise<void>): void {
@@ -155,12 +185,26 @@ function clearPage(): void {
   closeGuides();
   clearResults();
   showMessage("status", "");
-  for (const form of document.forms) form.reset();
-  for (const details of document.querySelectorAll("details")) details.open = false;
-  // A field's undo history outlasts a reset.
-  for (const input of document.querySelectorAll("input")) input.replaceWith(input.cloneNode());
+  clearForms();
+  home.hideOutdatedRecord();
 }
 
+const pendingRenderer = loadRenderer();
+// On load, because a request on focus or on a keystroke would show operators how long the term took to type.
+const pendingPreparation = pendingClient.then((client) => (currentAction ? undefined : client.prepare("search")));
+const home = connectHome({
+  // A reader who came by a link, or has already started, is not made to share the connection with this lookup.
+  pendingStart: pendingPreparation.then(() => !hasStartedAction),
+  fetchRecord: (key) =>
+    runRequest(
+      (client) => recoverLateResult(client.get(key)),
+      () => !hasStartedAction,
+    ),
+  loadRenderer,
+  onKeyLink: followKeyLink,
+});
+// The inline script may have reported that this one was late.
+showMessage("status", "");
 openSharedLink();
 addEventListener("hashchange", openSharedLink);
 connectForm("search-form", "term", searchTitles);
@@ -179,6 +223,8 @@ if (settings.nearbyPrefix) {
 renderTitle(getElement("emergency-notice"), getElement("emergency-notice").textContent ?? "");
 getElement("clear").addEventListener("click", () => {
   clearPage();
+  removeFragment();
+  rewindHistory();
   // Closing a guide moves the focus, and the focus in a field would open a phone's keyboard.
   getElement("clear").focus();
   scrollTo(0, 0);
@@ -190,18 +236,9 @@ addEventListener("beforeinput", (event) => {
 });
 const operatorNames = config.operators.map((operator) => operator.name).join(", ");
 getElement("operators").textContent = formatMessage("operators", { names: operatorNames });
-// On load, because a request on focus or on a keystroke would show operators how long the term took to type.
-const pendingPreparation = pendingClient.then((client) => (currentAction ? undefined : client.prepare("search")));
-Promise.all([pendingPreparation, pendingRenderer]).catch(() => showMessage("alert", formatMessage("errorStart")));
-// The timer lets a link's lookup reach the network worker first. The line above reports a failure.
+pendingPreparation.catch(() => showMessage("alert", formatMessage("errorStart")));
+// The timer lets a link's lookup reach the network worker first. The next lookup reports a failure of the renderer.
 Promise.all([pendingRenderer, pendingClient]).then(
   ([renderer]) => setTimeout(() => warmUpDrawing(renderer)),
   () => {},
 );
-connectHome({
-  // A reader who came by a link, or has already started, is not made to share the connection with this lookup.
-  pendingStart: pendingPreparation.then(() => !hasStartedAction),
-  fetchRecord: (key) => runRequest((client) => client.get(key)),
-  pendingRenderer,
-  onKeyLink: followKeyLink,
-});

@@ -23,6 +23,8 @@ export interface NearbyList {
   title: string;
   note: string;
   absenceMessage: MessageName;
+  /** What the key is made of. */
+  source: "postcode" | "position";
 }
 
 /** Applies the rule of `normalize_postcode` in crates/owner/editor/src/generate/postcodes.rs. */
@@ -56,10 +58,15 @@ export function describeNearbyKey(key: string): NearbyList | undefined {
   if (!settings.nearbyPrefix) return undefined;
   if (key.startsWith(postcodePrefix)) {
     const title = formatMessage("postcodeTitle", { postcode: key.slice(postcodePrefix.length) });
-    return { title, note: formatNote("postcodeNote"), absenceMessage: "postcodeNotFound" };
+    return { title, note: formatNote("postcodeNote"), absenceMessage: "postcodeNotFound", source: "postcode" };
   }
   if (!key.startsWith(cellPrefix)) return undefined;
-  return { title: formatMessage("cellTitle"), note: formatNote("cellNote"), absenceMessage: "cellNotFound" };
+  return {
+    title: formatMessage("cellTitle"),
+    note: formatNote("cellNote"),
+    absenceMessage: "cellNotFound",
+    source: "position",
+  };
 }
 
 function formatNote(originMessage: MessageName): string {

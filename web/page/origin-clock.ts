@@ -2,18 +2,24 @@
 
 /** An operation waits this long for a new measurement. Later operations use a reply that arrives afterwards. */
 const WAIT_TIMEOUT_MS = 3000;
-const REQUEST_TIMEOUT_MS = 30_000;
 /** The device's clock has been set, or the device has slept, if that clock gains or loses this against the monotonic one. */
 const MAX_CLOCK_STEP_MS = 5000;
 
 /** It starts a measurement when it is created. */
 export class OriginClock {
+  readonly #fetchOriginTimeMs: () => Promise<number | undefined>;
   #offsetMs = 0;
   #clockOriginMs = 0;
   #hasFailed = false;
-  #measurement = this.#startMeasurement();
+  #measurement: Promise<unknown>;
   /** Absent until an operation needs the latest measurement. The page's own downloads may delay that. */
   #limitedWait: Promise<unknown> | undefined;
+
+  /** `fetchOriginTimeMs` resolves to `undefined` if the origin does not state its time. */
+  constructor(fetchOriginTimeMs: () => Promise<number | undefined>) {
+    this.#fetchOriginTimeMs = fetchOriginTimeMs;
+    this.#measurement = this.#startMeasurement();
+  }
 
   /**
    * Resolves to the origin's time minus the device's. It measures again after a failure or a step of the device's clock,
@@ -40,27 +46,19 @@ export class OriginClock {
   #startMeasurement(): Promise<unknown> {
     const originMs = readClockOriginMs();
     [this.#clockOriginMs, this.#hasFailed] = [originMs, false];
-    return measureClockOffsetMs().then(
+    return this.#measureOffsetMs().then(
       (resultMs) => (this.#offsetMs = originMs === this.#clockOriginMs ? resultMs : this.#offsetMs),
       () => (this.#hasFailed = true),
     );
+  }
+
+  /** A delayed reply makes the result later, so that it cannot prolong an announcement. */
+  async #measureOffsetMs(): Promise<number> {
+    const requestedAtMs = Date.now();
+    return ((await this.#fetchOriginTimeMs()) ?? requestedAtMs) - requestedAtMs;
   }
 }
 
 function readClockOriginMs(): number {
   return Date.now() - performance.now();
-}
-
-/**
- * Resolves to 0 if the origin does not state its time. A delayed reply makes the result later, so that it cannot prolong
- * an announcement.
- */
-async function measureClockOffsetMs(): Promise<number> {
-  const requestedAtMs = Date.now();
-  const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) } as const;
-  const { headers, ok } = await fetch(location.pathname, options);
-  const originTimeMs = Date.parse(headers.get("date") ?? "");
-  if (!Number.isNaN(originTimeMs)) return originTimeMs - requestedAtMs;
-  if (!ok) throw new Error("the origin has refused the request");
-  return 0;
 }

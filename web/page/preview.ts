@@ -13,10 +13,10 @@ const record = { ...fields, value: Uint8Array.from(atob(valueBase64), (character
 getElement("search-view").hidden = true;
 getElement("guide").hidden = false;
 for (const button of document.querySelectorAll(".back")) button.remove();
-for (const id of ["clear", "share"]) getElement(id).hidden = true;
 drawGuide({ key, record, notice: formatMessage("preview") }, renderer, (linkedKey) => {
   alert(`${formatMessage("keyLabel")}: ${linkedKey}`);
 });
+for (const id of ["clear", "share"]) getElement(id).hidden = true;
 
 // The author is told which CSS has caused the frames.
 const framedElements = document.querySelectorAll<HTMLElement>('[data-unstyled]:not([data-unstyled=""])');

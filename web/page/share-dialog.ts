@@ -8,7 +8,8 @@ import { createSharedUrl } from "./shared-link.js";
 const dialog = getElement<HTMLDialogElement>("share-dialog");
 const [urlText, status] = [getElement("share-url"), getElement("share-status")];
 
-export function openShareDialog(key: string): void {
+export function openShareDialog(key: string, hasPostcode: boolean): void {
+  getElement("share-postcode-warning").hidden = !hasPostcode;
   urlText.textContent = createSharedUrl(key);
   blockPointer();
   dialog.showModal();

@@ -10,17 +10,18 @@ export function createSharedUrl(key: string): string {
   return location.origin + location.pathname + FRAGMENT_PREFIX + encodedKey;
 }
 
-/**
- * Removes any fragment from the address, and returns its key. Returns `undefined` if there is no fragment, and `null` if
- * it is not one of `createSharedUrl`.
- */
-export function takeSharedKey(): string | null | undefined {
-  const { hash, pathname, search } = location;
+/** Returns `undefined` if the address has no fragment, and `null` if that is not one of `createSharedUrl`. */
+export function readSharedKey(): string | null | undefined {
+  const { hash } = location;
   if (!hash) return undefined;
-  history.replaceState(history.state, "", pathname + search);
   try {
     return (hash.startsWith(FRAGMENT_PREFIX) && decodeURIComponent(hash.slice(FRAGMENT_PREFIX.length))) || null;
   } catch {
     return null;
   }
+}
+
+export function removeFragment(): void {
+  const { hash, origin, pathname, search } = location;
+  if (hash) history.replaceState(history.state, "", origin + pathname + search);
 }

@@ -2,13 +2,13 @@
 
 import { type Client, type ClientConfig, createClient, RefusalError } from "../src/browser.js";
 import { prepareDatabase } from "../src/floor/indexeddb-store.js";
-import { getElement, readMetaJson } from "./dom.js";
+import type * as Renderer from "../src/renderer/index.js";
+import { readMetaJson, readMetaUrl } from "./dom.js";
 
-const { module, clock, view } = tpirPrefetch;
+/** The renderer's script defines it. */
+declare const tpirRenderer: typeof Renderer;
 
-function readMetaUrl(id: string): string {
-  return new URL(getElement<HTMLMetaElement>(id).content, document.baseURI).href;
-}
+const { module, clock, view, runRendererScript } = tpirPrefetch;
 
 export const config = readMetaJson<ClientConfig>("config");
 
@@ -25,18 +25,44 @@ export const pendingClient = createClient(config, {
   hasDeviceAllowance: true,
 });
 
-/** Repeats `request` once if a wrong clock has made it reject every announcement. That does not depend on its key. */
-export async function runRequest<T>(request: (client: Client) => Promise<T>): Promise<T> {
+/**
+ * Repeats `request` once if a wrong clock has made it reject every announcement, which does not depend on its key. The
+ * origin chooses that moment, so `isAwaited` must return `false` if this thread may be drawing the result of another request.
+ */
+export async function runRequest<T>(request: (client: Client) => Promise<T>, isAwaited: () => boolean): Promise<T> {
   const client = await pendingClient;
   const usedOffsetMs = (await clock?.getOffsetMs()) ?? 0;
   try {
     return await request(client);
   } catch (error) {
     const isUnavailable = error instanceof RefusalError && error.code === "unavailable";
-    if (isUnavailable && (await clock?.waitForCorrection(usedOffsetMs))) return request(client);
+    if (isUnavailable && (await clock?.waitForCorrection(usedOffsetMs)) && isAwaited()) return request(client);
     throw error;
   }
 }
 
-/** Every visit loads it at the same moment, behind all that a query needs, so its request reveals nothing about a guide. */
-export const pendingRenderer = view.then(() => import("../src/renderer/index.js"));
+/** A reader who saw the refusal of a late result would send a second query, which would tell operators that it was late. */
+export function recoverLateResult<T>(operation: Promise<T>): Promise<T> {
+  return operation.catch((error: unknown) => {
+    if (error instanceof RefusalError && error.waitForResult) return error.waitForResult();
+    throw error;
+  });
+}
+
+/** Absent after a failure, so that the next lookup tries again. */
+let pendingRenderer: Promise<typeof Renderer> | undefined;
+
+/**
+ * Every visit loads it at the same moment, behind all that a query needs, so its request reveals nothing about a guide. Call
+ * it only when the page loads or a lookup starts.
+ */
+export function loadRenderer(): Promise<typeof Renderer> {
+  pendingRenderer ??= view
+    .then(runRendererScript)
+    .then(() => tpirRenderer)
+    .catch((error: unknown) => {
+      pendingRenderer = undefined;
+      throw new RefusalError("unavailable", `cannot load the renderer: ${error}`);
+    });
+  return pendingRenderer;
+}

@@ -53,22 +53,23 @@ async function bundleFile(entryPoint: string, options: BuildOptions = {}): Promi
   return outputFiles[0]?.text ?? "";
 }
 
-/** The page loads the package's build of the renderer as a module of its own, and takes its worker from index.html. */
-function createPagePlugin(rendererName: string): Plugin {
-  return {
-    name: "page",
-    setup({ onResolve, onLoad }) {
-      onResolve({ filter: /\/renderer\/index\.js$/ }, () => ({ path: `./${rendererName}`, external: true }));
-      onLoad({ filter: /browser-worker-source\.js$/ }, () => ({
-        contents: 'export default document.getElementById("worker-source").text',
-      }));
-    },
-  };
-}
+/** The page takes its worker from index.html, and the preview has the package's build of the renderer. */
+const PAGE_PLUGIN: Plugin = {
+  name: "page",
+  setup({ onResolve, onLoad }) {
+    onResolve({ filter: /\/renderer\/index\.js$/ }, () => ({ path: resolve("lib/renderer.js") }));
+    onLoad({ filter: /browser-worker-source\.js$/ }, () => ({
+      contents: 'export default document.getElementById("worker-source").text',
+    }));
+  },
+};
 
-/** `assetNames` maps the plain names in index.html to those of the files. */
-async function buildHtml(assetNames: Map<string, string>): Promise<string> {
-  const script = await bundleFile("page/inline.ts", { plugins: [SHARED_MESSAGES_PLUGIN] });
+/** `assetNames` maps the plain names in index.html to the URLs of the files. */
+async function buildHtml(assetNames: Map<string, string>, rendererSource: string): Promise<string> {
+  const script = await bundleFile("page/inline.ts", {
+    plugins: [SHARED_MESSAGES_PLUGIN],
+    define: { LOADER_SOURCE: JSON.stringify(await bundleFile("page/loader-main.ts")) },
+  });
   const style = await bundleFile("page/style.css");
   const workerSource = await bundleWorker("src/workers/browser-main.ts", {
     format: "iife",
@@ -85,6 +86,7 @@ async function buildHtml(assetNames: Map<string, string>): Promise<string> {
       return `data-message="${name}">${text}<`;
     })
     .replace("%INLINE_SCRIPT_HASH%", formatHash(script))
+    .replace("%RENDERER_HASH%", formatHash(rendererSource))
     .replace("%INLINE_STYLE_HASH%", formatHash(style))
     .replace("<style data-inline>", () => `<style>${style}`)
     .replace("<script data-inline>", () => `<script>${script}`)
@@ -93,17 +95,13 @@ async function buildHtml(assetNames: Map<string, string>): Promise<string> {
 }
 
 await mkdir(OUTPUT_DIRECTORY, { recursive: true });
-const scriptOptions: BuildOptions = {
-  format: "esm",
-  plugins: [
-    SHARED_MESSAGES_PLUGIN,
-    createPagePlugin(await writeAsset("renderer.js", await readFile("lib/renderer.js"))),
-  ],
-};
-await writeCompressedFiles("icon.svg", await readFile("page/icon.svg"));
-const assetNames = new Map<string, string>();
+const scriptOptions: BuildOptions = { format: "esm", plugins: [SHARED_MESSAGES_PLUGIN, PAGE_PLUGIN] };
+const rendererSource = await bundleFile("lib/renderer.js", { format: "iife", globalName: "tpirRenderer" });
+const icon = (await readFile("page/icon.svg", "utf8")).replace(/>\s+/g, ">");
+const assetNames = new Map([["icon.svg", `data:image/svg+xml,${encodeURIComponent(icon)}`]]);
 for (const [plainName, content] of Object.entries({
   "main.js": await bundleFile("page/main.ts", scriptOptions),
+  "renderer.js": rendererSource,
   "preview.js": await bundleFile("page/preview.ts", scriptOptions),
   "lookup.wasm": packModule(await readFile("wasm/lookup_module_bg.wasm")),
   "deferred.wasm": await readFile("wasm/lookup_module_deferred.wasm"),
@@ -115,4 +113,4 @@ await writeFile(
   `${OUTPUT_DIRECTORY}/messages.json`,
   `${JSON.stringify({ ...messages, ...rendererMessages }, null, 2)}\n`,
 );
-await writeFile(`${OUTPUT_DIRECTORY}/index.html`, await buildHtml(assetNames));
+await writeFile(`${OUTPUT_DIRECTORY}/index.html`, await buildHtml(assetNames, rendererSource));

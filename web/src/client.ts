@@ -11,7 +11,7 @@ import type {
   SearchResults,
 } from "./types.js";
 import { type ClientState, WorkerError, type WorkerPair } from "./worker-pair.js";
-import type { OperationSettings } from "./workers/network-service.js";
+import type { OperationEnd, OperationSettings } from "./workers/network-service.js";
 
 /** A client's entry in one pair of workers. */
 interface Registration {
@@ -36,6 +36,8 @@ export class Client {
   #operationCount = 0;
   /** Whether an operation has ended since the pending `waitForCloseTime` was called. Absent if none is pending. */
   #needsCloseTime: boolean | undefined;
+  /** The operations that wait for new workers or for the clock, and that the network worker does not know yet. */
+  readonly #pendingStarts = new Set<Promise<void>>();
   #closing: Promise<void> | undefined;
 
   private constructor(register: () => Promise<Registration>, registration: Registration) {
@@ -88,7 +90,7 @@ export class Client {
                 const offsetMs = await clockSource();
                 if (offsetMs === clockOffsetMs) return;
                 clockOffsetMs = offsetMs;
-                await workers.network.callMethod("setClockOffset", clientId, offsetMs);
+                await workers.retainProcess(workers.network.callMethod("setClockOffset", clientId, offsetMs));
               }
             : undefined;
         const [view] = await Promise.all([pendingView, updateClockOffset?.()]);
@@ -150,16 +152,15 @@ export class Client {
   }
 
   async #closeRegistration(): Promise<void> {
-    if (this.#replacement) await Promise.allSettled([this.#replacement]);
+    if (this.#pendingStarts.size > 0) await Promise.allSettled(this.#pendingStarts);
     const { workers, clientId } = this.#registration;
     // The connections of a failed worker have ended with it.
     if (!workers.hasFailed) await workers.retainProcess(workers.network.callMethod("closeClient", clientId));
   }
 
-  /** `start` resolves to the id of the job that has the result. */
   #fetchResult<T extends LookupResult | SearchResults>(
     { onProgress, acceptsLateResult, decodingAllowanceMs }: OperationOptions,
-    start: (registration: Registration, settings: OperationSettings) => Promise<number>,
+    start: (registration: Registration, settings: OperationSettings) => Promise<OperationEnd>,
   ): Promise<T> {
     return this.#runOperation(async (registration) => {
       const { workers } = registration;
@@ -167,7 +168,11 @@ export class Client {
       if (onProgress) workers.progressListeners.set(operationId, onProgress);
       const settings = { operationId, reportsProgress: Boolean(onProgress), acceptsLateResult, decodingAllowanceMs };
       try {
-        return await workers.results.receiveResult<T>(operationId, () => start(registration, settings));
+        return await workers.results.receiveResult<T>(
+          operationId,
+          () => start(registration, settings),
+          () => this.#retainProcess(workers, workers.network.callMethod("waitForLateResult", operationId)),
+        );
       } finally {
         workers.progressListeners.delete(operationId);
       }
@@ -176,11 +181,28 @@ export class Client {
 
   async #runOperation<T>(start: (registration: Registration) => Promise<T>): Promise<T> {
     if (this.#closing) throw new Error("the client is closed");
+    if (this.#registration.workers.hasFailed || this.#registration.updateClockOffset) {
+      const pendingStart = this.#updateRegistration();
+      this.#pendingStarts.add(pendingStart);
+      // This continuation precedes that of `close`, so the operation's call reaches the worker first.
+      try {
+        await pendingStart;
+      } finally {
+        this.#pendingStarts.delete(pendingStart);
+      }
+    }
+    return this.#retainProcess(this.#registration.workers, start(this.#registration));
+  }
+
+  async #updateRegistration(): Promise<void> {
     if (this.#registration.workers.hasFailed) await this.#replaceWorkers();
-    if (this.#registration.updateClockOffset) await this.#registration.updateClockOffset();
+    await this.#registration.updateClockOffset?.();
+  }
+
+  async #retainProcess<T>(workers: WorkerPair, task: Promise<T>): Promise<T> {
     this.#operationCount++;
     try {
-      return await this.#registration.workers.retainProcess(start(this.#registration));
+      return await workers.retainProcess(task);
     } finally {
       if (--this.#operationCount === 0 && !this.#closing) void this.#retainProcessUntilCloseTime();
     }

@@ -3,7 +3,13 @@
 // Copying a result takes a time that depends on the key. The network worker therefore never holds one: at the deadline
 // it only names the result that the application may see.
 
+import { createRefusalError } from "./rpc.js";
 import type { LookupResult, SearchResults } from "./types.js";
+import type { OperationEnd } from "./workers/network-service.js";
+import { startBackgroundTimer } from "./workers/timers.js";
+
+/** A late result can be returned for this long after its refusal. */
+export const LATE_RESULT_LIFETIME_MS = 30_000;
 
 /** An operation has a further job whenever the floor overtakes its result. */
 export interface ResultId {
@@ -35,19 +41,34 @@ export class ResultReceiver {
     };
   }
 
-  /** Returns the result of the job whose id `start` resolves to. */
-  async receiveResult<T extends Result>(operationId: number, start: () => Promise<number>): Promise<T> {
+  /** Returns the result of the job that `start` names. If that job is late, the refusal's continuation calls `waitForLateJob`. */
+  async receiveResult<T extends Result>(
+    operationId: number,
+    start: () => Promise<OperationEnd>,
+    waitForLateJob: () => Promise<number>,
+  ): Promise<T> {
     const operation: PendingOperation = {};
-    this.#operations.set(operationId, operation);
-    try {
-      const jobId = await start();
-      return (await new Promise<Result>((resolve) => {
-        this.#returnQueue.add({ operation, jobId, resolve });
+    const removeOperation = (): boolean => this.#operations.delete(operationId);
+    const waitForDelivery = (jobId: number): Promise<T> =>
+      new Promise<T>((resolve) => {
+        this.#returnQueue.add({ operation, jobId, resolve: (result) => resolve(result as T) });
         this.#returnResults();
-      })) as T;
-    } finally {
-      this.#operations.delete(operationId);
-    }
+      });
+    this.#operations.set(operationId, operation);
+    const end = await start().catch((error: unknown) => {
+      removeOperation();
+      throw error;
+    });
+    if (typeof end === "number") return waitForDelivery(end).finally(removeOperation);
+    const timer = startBackgroundTimer(removeOperation, LATE_RESULT_LIFETIME_MS);
+    let isUsed = false;
+    const waitForResult = async (): Promise<T> => {
+      if (isUsed || !this.#operations.has(operationId)) throw createRefusalError(end);
+      isUsed = true;
+      clearTimeout(timer);
+      return waitForLateJob().then(waitForDelivery).finally(removeOperation);
+    };
+    throw Object.assign(createRefusalError(end), { waitForResult });
   }
 
   /** Each queued result has been sent, but two ports have no common order. */

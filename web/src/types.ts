@@ -177,8 +177,14 @@ export type RefusalCode =
   | "outdated_config";
 
 /** A lookup that ended without a verified result. */
-export class RefusalError extends Error {
+export class RefusalError<Result = LookupResult | SearchResults> extends Error {
   override readonly name = "RefusalError";
+  /**
+   * Present if a record or a ranking has missed its deadline. It waits for that work and makes no request, whereas a second
+   * query would tell operators that the work was late. It works once, also after `close`. It rejects with
+   * `decoding_timed_out` 30 s after the refusal, or if the client has meanwhile seen a later version or root document.
+   */
+  declare waitForResult?: () => Promise<Result>;
 
   constructor(
     readonly code: RefusalCode,

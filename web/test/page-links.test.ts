@@ -65,7 +65,7 @@ describe("links between guides", () => {
         const reader = getReader();
         await reader.waitForGuide("home");
         await followLink(reader, 3);
-        assert.match(await reader.getText("#guide #status"), /^No guide has that key/);
+        assert.match(await reader.getText("#guide #status"), /^This link leads to no guide/);
         await reader.checkAppearance("absent-link");
         await reader.traverseHistory(-1);
         for (const proxy of deployment.proxies) proxy.interceptRequest = () => new Promise(() => {});
@@ -78,11 +78,9 @@ describe("links between guides", () => {
       test("are the only requests that a guide can cause", async () => {
         const reader = getReader();
         await reader.waitForGuide(KIDNEY_GUIDE.key);
-        // A browser requests the tab's icon at a time of its own choosing.
-        const listResources = `performance.getEntriesByType("resource")
-          .map(({ name }) => name).filter((url) => url !== "${page.url}icon.svg")`;
+        const listResources = 'performance.getEntriesByType("resource").map(({ name }) => name)';
         const resources = (await reader.page.evaluate(listResources)) as string[];
-        assert.ok(resources.some((url) => url.startsWith(`${page.url}renderer.`)));
+        assert.ok(resources.some((url) => url.startsWith(`${page.url}main.`)));
         await reader.waitForGuide("active");
         assert.deepEqual(await reader.page.evaluate(listResources), resources);
         assert.deepEqual([otherSite.countConnections(), await reader.page.evaluate("window.hasRun")], [0, undefined]);

@@ -105,11 +105,10 @@ function listQueries(): string[] {
 }
 
 /**
- * Concurrent requests have no order, and a browser asks for the icon as it likes. A slow host needs further views, and
- * the keys' part changes every ten minutes.
+ * Concurrent requests have no order. A slow host needs further views, and the keys' part changes every ten minutes.
  */
 function describeTraffic(): string[] {
-  const relevant = requests.filter(({ path }) => path !== "/icon.svg" && path !== VIEW_PATH);
+  const relevant = requests.filter(({ path }) => path !== VIEW_PATH);
   const lines = relevant.map(
     ({ method, path, body }) => `${method} ${path.replace(/[0-9a-f]{64}/, "")} ${body.length}`,
   );

@@ -61,11 +61,11 @@ describe("navigation in the page", () => {
         }
         await reader.page.evaluate(`
           addEventListener("pageshow", ({ persisted }) => { window.isRestored = persisted });
-          setTimeout(() => { location.href = "icon.svg" });
+          setTimeout(() => { location.href = "index.html" });
         `);
-        await reader.waitUntil('location.pathname === "/icon.svg" && document.readyState === "complete"');
+        await reader.waitUntil('location.pathname === "/index.html" && document.readyState === "complete"');
         await reader.page.evaluate("setTimeout(() => history.back())");
-        await reader.waitUntil('document.querySelector("#term") && document.readyState === "complete"');
+        await reader.waitUntil('location.pathname === "/" && document.readyState === "complete"');
         assert.equal(await reader.page.evaluate("window.isRestored"), true);
         for (const id of ["term", "key"]) {
           await reader.page.evaluate(`document.getElementById("${id}").focus()`);

@@ -67,8 +67,10 @@ describe("sharing a guide", () => {
         await reader.page.evaluate('location.hash = "#key=guide/asthma"');
         await waitForTitle(reader, "Asthma");
         await reader.page.evaluate('location.hash = "#key=absent"');
-        await reader.waitUntil('document.getElementById("status").textContent.startsWith("No guide has that key")');
-        assert.equal(await reader.page.$eval("#key", (input) => (input as HTMLInputElement).value), "absent");
+        await reader.waitUntil(
+          'document.getElementById("status").textContent.startsWith("This link leads to no guide")',
+        );
+        assert.equal(await reader.page.evaluate("location.href"), served.url);
         for (const fragment of ["#key=guide/m%C3", "#key=", "#ke"]) {
           await pressButton(reader, "#clear");
           await reader.page.evaluate(`location.hash = "${fragment}"`);
@@ -84,7 +86,9 @@ describe("sharing a guide", () => {
         await waitForTitle(reader, "Spacers");
         assert.match(await readDocument(reader), /asthma/);
         await pressButton(reader, "#clear");
-        for (const delta of [0, -1, -1, 2]) {
+        // Back then leaves the page at the first press.
+        await reader.waitUntil("history.state === null");
+        for (const delta of [0, 1, 1, -2]) {
           if (delta) await reader.traverseHistory(delta);
           assert.doesNotMatch(await readDocument(reader), /asthma|spacer|inhaler/i);
           assert.equal(await reader.isVisible("#term"), true);

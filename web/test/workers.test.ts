@@ -222,7 +222,7 @@ test("results return in the order of the network worker's replies, whichever por
   const receiver = new ResultReceiver(port);
   const versions: bigint[] = [];
   const operations = [1, 2].map(async (id) => {
-    versions.push((await receiver.receiveResult<LookupResult>(id, async () => id)).version);
+    versions.push((await receiver.receiveResult<LookupResult>(id, async () => id, assert.fail)).version);
   });
   for (const id of [2, 1]) {
     sendResult(port, { operationId: id, jobId: id }, { status: "not_found", version: BigInt(id) });

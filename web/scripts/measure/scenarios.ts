@@ -32,8 +32,8 @@ export const SCENARIOS: ((visit: Visit) => Promise<Sample>)[] = [
       const dictionaryHash = (await fetch("v1/relay/view")).headers.get("tpir-parts").split(",")[0].split(" ")[2];
       const paths = ${JSON.stringify(["./", ...visit.origin.assetNames])};
       if (dictionaryHash) paths.push("v1/relay/parts/" + dictionaryHash);
-      // The cache keeps a script under the headers of an import, which then fails on this document.
-      const loadFile = async (path) => path.endsWith(".js") ? import("./" + path).catch(() => {}) : (await fetch(path)).blob();
+      // The cache keeps the main script under the headers of an import, which then fails on this document.
+      const loadFile = async (path) => path.startsWith("main.") ? import("./" + path).catch(() => {}) : (await fetch(path)).blob();
       const href = paths.find((path) => path.startsWith("lookup."));
       const preload = Object.assign(document.createElement("link"), { rel: "preload", as: "fetch", crossOrigin: "", href });
       await new Promise((onload) => document.head.append(Object.assign(preload, { onload })));

@@ -1,6 +1,9 @@
 // The part of the page's lookup module that a first lookup through a relay does not run, such as the direct path.
 // In the package, the module is whole.
 
+import { RefusalError } from "../types.js";
+import { DOWNLOAD_IDLE_TIMEOUT_MS, downloadCode } from "./download.js";
+
 declare global {
   /** The lookup module calls it before each deferred function. The decoder worker has none, so it makes no request. */
   var tpirLinkDeferredCode: () => void;
@@ -40,6 +43,7 @@ export class DeferredCodeLoader {
       const request = new XMLHttpRequest();
       request.open("GET", this.#url, false);
       request.responseType = "arraybuffer";
+      request.timeout = DOWNLOAD_IDLE_TIMEOUT_MS;
       request.send();
       this.#linkModule(new WebAssembly.Module(request.response));
     } catch (cause) {
@@ -60,8 +64,8 @@ export class DeferredCodeLoader {
 
 export async function fetchModule(url: string): Promise<WebAssembly.Module> {
   try {
-    return await WebAssembly.compile(await (await fetch(url)).arrayBuffer());
-  } catch (cause) {
-    throw new Error(`cannot load ${url}`, { cause });
+    return await WebAssembly.compile(await downloadCode(url));
+  } catch (error) {
+    throw new RefusalError("unavailable", `cannot load ${url}: ${error}`);
   }
 }

@@ -36,6 +36,14 @@ export interface OperationHandle<T> {
   reportBytes: ReportBytes;
 }
 
+/** What the client knew when a result passed its last check. */
+export interface ResultState {
+  version: bigint;
+  trustRevision: number;
+}
+
+export type OperationOutcome<T> = JobOutcome<T> & ResultState;
+
 /** The network state of one client. */
 export class LookupDriver {
   readonly #session: Session;
@@ -145,7 +153,7 @@ export class LookupDriver {
   }
 
   /** Returns the outcome of the last decoder step, once the floor has been raised to its version. */
-  async runOperation<T>(operation: OperationHandle<T>): Promise<JobOutcome<T>> {
+  async runOperation<T>(operation: OperationHandle<T>): Promise<OperationOutcome<T>> {
     let endTask = this.#activity.beginTask();
     const endExchange = this.#storedState.startExchange();
     try {
@@ -167,6 +175,13 @@ export class LookupDriver {
       endExchange();
       endTask();
     }
+  }
+
+  /** Reads the store again, and returns whether a result may still be returned. It makes no request. */
+  async isResultCurrent({ version, trustRevision }: ResultState): Promise<boolean> {
+    const refresh = this.#storedState.refreshState().then(() => this.#storedState.persistFloor(version));
+    await limitStorageTime(refresh, performance.now() + this.#session.getTimeoutMs());
+    return this.#session.getFloor() <= version && this.#session.getTrustRevision() === trustRevision;
   }
 
   /** Another process or tab would overtake every result that waits for a lengthened deadline. */
@@ -194,9 +209,10 @@ export class LookupDriver {
     { acceptsLateResult, startPlanner, runDecoderStep, reportBytes }: OperationHandle<T>,
     refresh: Promise<void>,
     waitForLateOutput: (output: Promise<T>) => Promise<void>,
-  ): Promise<JobOutcome<T>> {
+  ): Promise<OperationOutcome<T>> {
     const planner = startPlanner(this.#session);
     let outcome: JobOutcome<T> | undefined;
+    let version = 0n;
     let notifyReply: (() => void) | undefined;
     let isDone = false;
     let replyCount = 0;
@@ -247,7 +263,7 @@ export class LookupDriver {
             throw createRefusalError(step.refusal);
           case "return":
             if (!outcome) throw new Error("the operation has no result");
-            return outcome;
+            return { ...outcome, version, trustRevision: this.#session.getTrustRevision() };
           default:
             // Through a reply that it keeps open, such as that to a probe, a relay could time the work that follows.
             for (const exchange of exchanges.splice(0)) {
@@ -256,6 +272,7 @@ export class LookupDriver {
             }
             // The next operation's requests must not wait for work that depends on a key.
             endStart?.();
+            version = planner.getVerifiedVersion() ?? 0n;
             outcome = await runDecoderStep(step, planner);
             if (outcome?.isLate && acceptsLateResult) await waitForLateOutput(outcome.output);
             // The next poll discards a version that the imported records retire, before it can be persisted.

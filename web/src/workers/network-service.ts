@@ -1,7 +1,7 @@
 // The network worker: runs each client's operations, and hands their key-dependent steps to the decoder worker.
 
-import { getDecodingTimeoutRefusal } from "../../wasm/tpir_wasm.js";
-import { createRefusalError, RpcChannel } from "../rpc.js";
+import { getDecodingTimeoutRefusal, type Refusal } from "../../wasm/tpir_wasm.js";
+import { RpcChannel } from "../rpc.js";
 import type {
   ClientConfig,
   FloorStore,
@@ -15,6 +15,7 @@ import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderHandlers } from "./decoder-service.js";
 import { DeferredCodeLoader } from "./deferred-code.js";
 import { measureAllowanceMs } from "./device-allowance.js";
+import { LateResults } from "./late-results.js";
 import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
 import { LookupPreparation } from "./lookup-preparation.js";
 import { measureRoundDelayMs } from "./search-bindings.js";
@@ -76,12 +77,16 @@ export interface OperationSettings {
   filter?: SearchFilter | undefined;
 }
 
+/** The id of the job whose result the application may see, or the refusal of a result that `waitForLateResult` can still give. */
+export type OperationEnd = number | Refusal;
+
 export class NetworkService {
   readonly #platform: Platform;
   readonly #application: RpcChannel<ApplicationService>;
   readonly #decoder: RpcChannel<DecoderHandlers>;
   readonly #drivers = new Map<number, LookupDriver>();
   readonly #decoderQueue = new DecoderQueue();
+  readonly #lateResults = new LateResults();
   readonly #settings = new WeakMap<LookupDriver, ClientSettings>();
   readonly #wasmExports: object;
   #deferredCode: DeferredCodeLoader | undefined;
@@ -177,8 +182,12 @@ export class NetworkService {
     if (operation !== "get" && driver.prepareQuery("search")) driver.prepare("get").catch(() => {});
   }
 
-  /** Returns the id of the job whose result the application may see. */
-  async getRecord(clientId: number, key: string, minVersion: bigint, settings: OperationSettings): Promise<number> {
+  async getRecord(
+    clientId: number,
+    key: string,
+    minVersion: bigint,
+    settings: OperationSettings,
+  ): Promise<OperationEnd> {
     // The direct path is in the deferred code.
     if (this.#deferredCode && !this.#settings.get(this.#getDriver(clientId))?.config.relay_urls?.length) {
       await this.#deferredCode.loadCode();
@@ -203,8 +212,7 @@ export class NetworkService {
     });
   }
 
-  /** Returns the id of the job whose result the application may see. */
-  async searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<number> {
+  async searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<OperationEnd> {
     if (this.#searchModule) await Promise.all([this.#deferredCode?.loadCode(), this.#searchModule.loadModule()]);
     const driver = this.#getDriver(clientId);
     const { sendsMasksEarly, config } = this.#settings.get(driver) ?? {};
@@ -258,18 +266,25 @@ export class NetworkService {
     });
   }
 
+  /** Returns the id of the job whose result the application may see. */
+  waitForLateResult(operationId: number): Promise<number> {
+    return this.#lateResults.waitForJob(operationId);
+  }
+
   async #runOperation(
     clientId: number,
     settings: OperationSettings,
     steps: Pick<OperationHandle<number>, "startPlanner" | "runDecoderStep">,
-  ): Promise<number> {
+  ): Promise<OperationEnd> {
     const acceptsLateResult = settings.acceptsLateResult ?? false;
     const reportBytes = this.#createProgressReporter(settings);
     this.#startCount++;
-    const operation = this.#getDriver(clientId).runOperation({ ...steps, acceptsLateResult, reportBytes });
-    const { isLate, output } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
-    if (isLate && !acceptsLateResult) throw createRefusalError(getDecodingTimeoutRefusal());
-    return output;
+    const driver = this.#getDriver(clientId);
+    const operation = driver.runOperation({ ...steps, acceptsLateResult, reportBytes });
+    const { isLate, output, ...state } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
+    if (!isLate || acceptsLateResult) return output;
+    this.#lateResults.addJob(settings.operationId, output, () => driver.isResultCurrent(state));
+    return getDecodingTimeoutRefusal();
   }
 
   #runJob<T>(

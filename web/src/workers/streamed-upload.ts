@@ -6,8 +6,8 @@ export class StreamedUpload {
   readonly #controller = new AbortController();
   readonly #response: Promise<Response | undefined>;
   #writer!: ReadableStreamDefaultController<Uint8Array>;
-  /** Whether the request has failed or has a reply. Before the end of its body, that is a refusal. */
-  #hasEnded = false;
+  /** When the request failed or got its reply. Before the end of its body, that is a refusal. */
+  #endedAtMs: number | undefined;
 
   /** A browser without request streams would send the text "[object ReadableStream]". */
   static isSupported(): boolean {
@@ -32,13 +32,17 @@ export class StreamedUpload {
     const streamOptions = { ...options, body, duplex: "half", signal: this.#controller.signal };
     this.#response = fetch(url, streamOptions)
       .catch(() => undefined)
-      .finally(() => (this.#hasEnded = true));
+      .finally(() => (this.#endedAtMs = performance.now()));
   }
 
   /** Resolves to `undefined` if this upload cannot deliver `body` to `url`. The caller then sends it whole. */
   async completeUpload(url: string, body: Uint8Array, signal: AbortSignal): Promise<Response | undefined> {
     const isMatch = url === this.#url && this.#prefix.every((byte, index) => byte === body[index]);
-    if (!isMatch || this.#hasEnded || signal.aborted) return void this.cancelUpload();
+    if (!isMatch || this.#endedAtMs !== undefined || signal.aborted) {
+      const refusal = url === this.#url ? await this.#findRateLimit() : undefined;
+      this.cancelUpload();
+      return refusal;
+    }
     signal.addEventListener("abort", () => this.cancelUpload());
     try {
       this.#writer.enqueue(body.slice(this.#prefix.length));
@@ -47,6 +51,15 @@ export class StreamedUpload {
       // The browser has cancelled the stream, so the request fails.
     }
     return this.#response;
+  }
+
+  /** Returns a reply with status 429 that arrived before the end of the body, unless its `Retry-After` has elapsed. */
+  async #findRateLimit(): Promise<Response | undefined> {
+    if (this.#endedAtMs === undefined) return undefined;
+    const response = await this.#response;
+    const delaySeconds = Number(response?.headers.get("retry-after") ?? NaN);
+    const hasElapsed = performance.now() - this.#endedAtMs > 1000 * delaySeconds;
+    return response?.status === 429 && !hasElapsed ? response : undefined;
   }
 
   cancelUpload(): void {

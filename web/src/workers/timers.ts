@@ -5,6 +5,13 @@ export function sleep(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, clampTimeout(durationMs)));
 }
 
+/** The timer does not keep a Node.js process running. */
+export function startBackgroundTimer(callback: () => void, durationMs: number): ReturnType<typeof setTimeout> {
+  const timer = setTimeout(callback, durationMs);
+  timer.unref?.();
+  return timer;
+}
+
 /** `setTimeout` fires at once if its duration exceeds 31 bits. */
 export function clampTimeout(durationMs: number): number {
   return Math.min(Math.max(0, durationMs), 2 ** 31 - 1);

@@ -22,7 +22,7 @@ export function servePage(configFile: string, ...options: string[]): Promise<{ u
 }
 
 export async function startPageServer(...command: string[]): Promise<{ url: string; stop: () => void }> {
-  const parameters = [...command, "--assets", "dist/site", "--listen", "127.0.0.1:0"];
+  const parameters = [...command, "--assets", process.env.TPIR_WEB_ASSETS ?? "dist/site", "--listen", "127.0.0.1:0"];
   const server = spawn(TPIR, parameters, { stdio: ["ignore", "pipe", "inherit"] });
   for await (const line of createInterface(server.stdout)) {
     return { url: line.slice(line.indexOf("http://")), stop: () => server.kill() };

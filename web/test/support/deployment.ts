@@ -103,3 +103,17 @@ export function describeInBrowsers(
     });
   }
 }
+
+/** Defines one suite for each browser, which accepts the tests' certificate. The tests open their own tabs. */
+export function describeWithBrowsers(defineTests: (getBrowser: () => Browser, browserName: BrowserName) => void): void {
+  for (const browserName of BROWSER_NAMES) {
+    describe(`in ${browserName}`, () => {
+      let browser: Browser;
+      before(async () => {
+        browser = await launchBrowser(browserName, { acceptsTestCertificate: true });
+      });
+      after(() => browser?.close());
+      defineTests(() => browser, browserName);
+    });
+  }
+}

@@ -18,9 +18,13 @@ export class Reader {
   static async openTab(context: BrowserContext): Promise<Reader> {
     const reader = new Reader(await context.newPage());
     reader.page.setDefaultTimeout(60_000);
-    reader.page.on("pageerror", (error) => reader.errors.push(String(error)));
+    const recordError = (text: string): void => {
+      // After a navigation Firefox may try its default icon. The policy is meant to block that request.
+      if (!/blocked the loading .*\/favicon\.ico/.test(text)) reader.errors.push(text);
+    };
+    reader.page.on("pageerror", (error) => recordError(String(error)));
     reader.page.on("console", (message) => {
-      if (/Security.Policy/.test(message.text())) reader.errors.push(message.text());
+      if (/Security.Policy/.test(message.text())) recordError(message.text());
     });
     await reader.page.setViewport(PHONE_VIEWPORT);
     return reader;

@@ -100,6 +100,12 @@ impl Planner {
         convert_to_milliseconds(self.inner.get_deadline())
     }
 
+    /// See [`sans_io::Planner::get_verified_version`].
+    #[wasm_bindgen(js_name = getVerifiedVersion)]
+    pub fn get_verified_version(&self) -> Option<u64> {
+        self.inner.get_verified_version()
+    }
+
     /// Consumes `event`.
     #[wasm_bindgen(js_name = handleEvent)]
     pub fn handle_event(&mut self, event: ExchangeEvent) {

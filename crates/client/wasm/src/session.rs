@@ -55,6 +55,11 @@ impl Session {
         self.clock.set_offset(offset_ms)
     }
 
+    #[wasm_bindgen(js_name = getFloor)]
+    pub fn get_floor(&self) -> u64 {
+        self.reader.floor.get()
+    }
+
     #[wasm_bindgen(js_name = raiseFloor)]
     pub fn raise_floor(&self, version: u64) {
         self.reader.floor.raise(version);
