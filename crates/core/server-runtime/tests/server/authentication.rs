@@ -145,10 +145,10 @@ async fn a_peers_open_connection_is_closed_when_its_certificate_expires() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_expired_public_certificate_does_not_count_as_the_nodes_expiry() {
     let mut fixture = Fixture::new();
-    let files = fixture.write_identity("public", OUTSIDER, 0);
-    let certificate = tpir_transport::load_certificate(&files.certificate_file).unwrap();
-    fixture.config.public_identity = Some(files);
+    fixture.config.public_identity = Some(fixture.write_identity("public", OUTSIDER, 0));
     let (node, _) = fixture.start_node().await;
-    wait_until("the certificate expires", || tpir_server_runtime::has_certificate_expired(&certificate).unwrap());
+    // A certificate is still valid during the second of its expiry.
+    let end = fixture.fetch_metric("tpir_certificate_expiry_timestamp_seconds") + 1.0;
+    wait_until("the certificate expires", || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() > end);
     assert!(!node.create_expiry_check()());
 }
