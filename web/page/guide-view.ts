@@ -22,7 +22,19 @@ const HEADING_LEVEL = 3;
 const downloadLink = getElement<HTMLAnchorElement>("guide-download");
 
 /** The guide's element must be displayed, because the layout of a table depends on its width. */
-export function drawGuide(
+export function drawGuide(guide: Guide, renderer: typeof Renderer, onKeyLink: (key: string) => void): void {
+  try {
+    drawRecord(guide, renderer, onKeyLink);
+  } catch (error) {
+    // The renderer has left its error message in place of the content, which must not be marked as verified.
+    getElement("guide-verification").replaceChildren();
+    getElement("guide-binary").hidden = true;
+    renderTitle(getElement("guide-title"), guide.record.title || guide.key, guide.record.language);
+    console.warn(error);
+  }
+}
+
+function drawRecord(
   { key, record, notice }: Guide,
   { decodeTitle, renderRecord }: typeof Renderer,
   onKeyLink: (key: string) => void,

@@ -41,7 +41,7 @@ const UNKNOWN_STYLES = [
   ['<span class="box">1</span><span class="box">5</span> ml', "1\ufffd5 ml"],
   ['<span style="display:block">1</span><span style="display:block">5</span> ml', "1\ufffd5 ml"],
   ['<style>[class]{}</style>1<i class="icon"></i>5 ml', "1\ufffd5 ml"],
-  ['1<svg aria-hidden="true"></svg>5 ml', "1\ufffd5 ml"],
+  ['1<font size="1">1/2</font> tablets', "1\ufffd1/2 tablets"],
   ["<ruby>1<rt>5</rt></ruby> ml", "1\ufffd5 ml"],
   ['<span style="color:red">2</span><b><span style="color:red">50</span></b> mg', "250 mg"],
   ['<span class="n">250</span>-<span class="n">500</span><span class="unit">mg</span>', "250-500mg"],
@@ -49,6 +49,13 @@ const UNKNOWN_STYLES = [
 ];
 const DROPPED_ELEMENTS = [
   ['1<i class="icon"></i>5 ml', `1${NOTICE}5 ml`],
+  ['1<svg aria-hidden="true"></svg>5 ml', `1${NOTICE}5 ml`],
+  ['<style>[class]{}</style><span class="cross" aria-hidden="true"></span> aspirin', `${NOTICE} aspirin`],
+  ["<p>Give if &lt;a year <!-- old -->and over 5 kg</p>", "Give if <a year and over 5 kg"],
+  ...["attributes", "closest", "matches", "childNodes", "parentNode", "createElement"].map((name) => [
+    `<form name="${name}"><input name="${name}"><fieldset id="${name}">At most 8 tablets</fieldset></form>`,
+    `${NOTICE}At most 8 tablets`,
+  ]),
   ['<p><i class="fa fa-times" aria-hidden="true"></i> Give aspirin', `${NOTICE} Give aspirin`],
   ['<style>[class]{}</style><table><tr><td><i class="fa"></i><td><svg aria-hidden="true"></svg>', NOTICE + NOTICE],
   ['<span role="img" aria-label="Do not"></span> crush', "[Content not shown: Do not] crush"],
@@ -59,7 +66,7 @@ const DROPPED_ELEMENTS = [
   ['dose <input value="250"> mg<input type="hidden">', `dose ${NOTICE} mg`],
   ['1<progress value="1"></progress>5', `1${NOTICE}5`],
   ["<title>Name</title><p>5 mg <noscript>Max 4 g</noscript>", "5 mg Max 4 g"],
-  ["5<label hidden>0</label><button hidden>0</button> mg", "5 mg"],
+  ["5<label hidden>0</label><button hidden>0</button> mg", `5${NOTICE}${NOTICE} mg`],
   ...["<title>", "<script>", "<style>", "<!--", "<template>", '<b title="'].map((start) => [
     `Take ${start} 5 mg. Never more.`,
     `Take ${NOTICE}`,

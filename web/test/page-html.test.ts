@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { describe, test } from "node:test";
-import { findOccurrences, isOnSameLine } from "./support/glyphs.js";
+import { findOccurrences, isOnSameLine, listGlyphs } from "./support/glyphs.js";
 import { listActiveMarkup, PIXEL_URL } from "./support/markup.js";
 import { describeRenderer } from "./support/renderer.js";
 import { startServer, waitUntil } from "./support/server.js";
@@ -70,13 +70,63 @@ describe("an HTML record", () => {
 
     test("draws an image that it contains, and says what it cannot draw", async () => {
       const value = `<img alt="Dot" src="${PIXEL_URL}"><img alt="Chart" src="data:image/svg+xml,<svg/>">
-        <p>Give <math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> tablet<!-- 4 -->.<svg aria-hidden="true"></svg></p>`;
+        <p>Give <math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> tablet<!-- 4 -->.</p>`;
       for (const format of ["html", "markdown"] as const) {
         await getTab().drawRecord({ value: value.replace(/\n +/, "\n"), format });
         await getTab().reader.waitUntil('document.querySelector("#guide-text img").naturalWidth === 1');
         assert.deepEqual(await getTab().reader.listTexts(".omitted"), ["Image not shown: Chart", "Content not shown"]);
         assert.match(await getTab().reader.getText("#guide-text"), /Give Content not shown tablet\.$/);
       }
+    });
+
+    test("draws its images and colours on white in a dark colour scheme", async () => {
+      const { page } = getTab().reader;
+      // Firefox's automation cannot emulate a colour scheme.
+      await page.evaluate(`for (const rule of document.styleSheets[0].cssRules) {
+        if (rule.media?.mediaText.includes("dark")) rule.media.mediaText = "all";
+      }`);
+      const readColors = (): Promise<unknown> =>
+        page.evaluate(`{
+          let element = document.querySelector("#guide-text p");
+          const { color } = getComputedStyle(element);
+          while (getComputedStyle(element).backgroundColor.startsWith("rgba")) element = element.parentElement;
+          [color, getComputedStyle(element).backgroundColor];
+        }`);
+      for (const format of ["html", "markdown"] as const) {
+        for (const sign of [`<img src="${PIXEL_URL}">`, '<span style="color:navy">-</span>']) {
+          await getTab().drawRecord({ value: `<p>Store at ${sign}20 °C</p>`, format });
+          assert.deepEqual(await readColors(), ["rgb(0, 0, 0)", "rgb(255, 255, 255)"], sign);
+        }
+        await getTab().drawRecord({ value: '<p style="color:windowtext;background:white">5 mg</p>', format });
+        assert.deepEqual(await readColors(), ["rgb(230, 238, 236)", "rgb(16, 24, 23)"]);
+      }
+    });
+
+    test("follows a link to a section by its id, its anchor's name or GitHub's fragment", async () => {
+      const filler = "<p>Text.</p>\n\n".repeat(40);
+      for (const [format, fragment, content] of [
+        ["markdown", "overdose", "## Overdose"],
+        ["markdown", "dose-5-mg--more-1", "## Dose: 5 mg & *more*\n\n## Dose: 5 mg & more\n\nOverdose"],
+        ["markdown", "%D8%AC%D8%B1%D8%B9%D8%A9", "## جرعة\n\nOverdose"],
+        ["html", "_Toc1", '<h2><a name="_Toc1"></a>Overdose</h2>'],
+        ["html", "last", '<details><summary>More</summary><p id="last">Overdose</details>'],
+      ] as const) {
+        const value = `<a href="#${fragment}">Go</a>\n\n${filler}${content}\n\n${filler}`;
+        await getTab().reader.page.evaluate("scrollTo(0, 0)");
+        await getTab().drawRecord({ value, format });
+        assert.deepEqual(await getTab().listLinks(), []);
+        const [glyph] = findOccurrences(await listGlyphs(getTab().reader), "Overdose")[0] ?? [];
+        assert.ok(glyph?.isVisible && glyph.y > 0 && glyph.y < 100, `${fragment} is at ${glyph?.y} px`);
+      }
+    });
+
+    test("keeps a heading that repeats the title after other text", async () => {
+      await getTab().drawRecord({
+        value: "<p>Children need less.<h2>Children</h2>",
+        format: "html",
+        title: "Children",
+      });
+      assert.deepEqual(await getTab().reader.listTexts("#guide-text h3"), ["Children"]);
     });
 
     test("keeps apart the digits that its elements separate", async () => {
@@ -86,10 +136,10 @@ describe("an HTML record", () => {
         assert.ok(!isOnSameLine(first, second), tag);
       }
       await getTab().drawRecord({
-        value: "<pre>10<sup>6</sup></pre><strike>5</strike><i hidden>7</i>",
+        value: "<pre>10<sup>6</sup></pre><strike>5</strike>",
         format: "html",
       });
-      assert.deepEqual(await getTab().reader.listTexts("#guide-text :is(sup, s, [hidden])"), ["6", "5", "7"]);
+      assert.deepEqual(await getTab().reader.listTexts("#guide-text :is(sup, s)"), ["6", "5"]);
     });
 
     test("has the direction that its own attributes declare", async () => {

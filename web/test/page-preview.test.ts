@@ -51,6 +51,15 @@ describe("an author's checks", () => {
         assert.equal(await reader.getText("#guide-text strong"), "Edited");
       });
 
+      test("a guide that cannot be drawn has an error message, and is not marked as verified", async () => {
+        const reader = getReader();
+        await writeFile(getPath("draft.md"), `${"<div>".repeat(300)}5 mg`);
+        await reader.page.reload();
+        assert.match(await reader.getText("#guide-text"), /^This guide cannot be shown/);
+        assert.equal(await reader.getText("#guide-verification"), "");
+        await reader.checkAppearance("drawing-error");
+      });
+
       test("preview reads the styles of a record, which the page's policy does not apply", async () => {
         const reader = getReader();
         await reader.page.goto(htmlPreview.url);

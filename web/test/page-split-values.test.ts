@@ -20,7 +20,7 @@ const SPLIT_VALUES: [string, TextRecord["format"], string][] = [
   ["מינון 12&rlm;–250 טבליות", "markdown", "12–250"],
   ["الجرعة <span dir=ltr>250</span>-500", "html", "250-500"],
   ["الجرعة <bdi>1</bdi>-2 ملغ", "html", "1-2"],
-  ["الجرعة <u dir=ltr>1</u><i hidden>نص</i>-2 ملغ", "html", "1-2"],
+  ["الجرعة <u dir=ltr>1</u><i></i>-2 ملغ", "html", "1-2"],
   ["<span dir=RTL>الجرعة 2</span><span dir=RTL>50 ملغ</span>", "html", "250"],
   ["<span dir=RTL>الجرعة 2</span><span dir=RTL>.5 ملغ</span>", "html", "2.5"],
   ["<span dir=RTL>الجرعة 4</span><b><span dir=RTL> 000 ملغ</span></b>", "html", "4000"],

@@ -29,6 +29,8 @@ const CONVERTED_STYLES = [
   ],
   ["Give <span style='font-size:0'>50 mg<b style='font-size:1rem'> 5 mg</b></span>", `Give ${NOTICE} 5 mg`],
   ["Give <span style='color:transparent'>80 mg</span>", `Give ${NOTICE}`],
+  ["<table><col style='visibility:collapse'><tr><td>50 mg</table>", NOTICE],
+  ["<p hidden>Give 50 mg</p>", NOTICE],
   ["<dialog>Give 50 mg</dialog>", NOTICE],
   ["<p popover>Give 50 mg</p>", NOTICE],
   ["<p hidden style='display:block'>Give 5 mg</p>", "Give 5 mg"],
@@ -90,7 +92,9 @@ const UNSUPPORTED_RECORDS = [
   ["<style>html{transform:scaleX(-1)}</style><p>5 mg", "5 mg"],
   ["<style media='(min-width:1px)'>b{display:none}</style>Give <b>5 mg</b>", "5 mg"],
   ["<style>b::before{content:'';display:inline-block;width:8px;border-top:solid}</style><b>20</b>", NOTICE],
-  ["<table><col style='visibility:collapse'><tr><td>5 mg</table>", "5 mg"],
+  ["<table><col style='visibility:collapse'><tr><td colspan=2>5 mg</table>", "5 mg"],
+  ["<table background=dark.png><tr><td>5 mg</table>", "5 mg"],
+  ["Give <b style='outline:1px solid'>5 mg</b>", "5 mg"],
   ["<pre><code style='position:absolute'>5 mg</code></pre>", "5 mg"],
   ["<p>Give if <i style='padding:8px;background:green'></i>", NOTICE],
   ["<style>p{overflow:hidden}@media (max-width:600px){p{height:0}}</style><p>5 mg", "5 mg"],
@@ -216,7 +220,7 @@ const KEPT_STYLES = [
   ["font-style:italic", "font-style"],
   ["text-decoration:underline", "text-decoration-line"],
   ["color:red", "color"],
-  ["background:yellow", "background-image"],
+  ["background:yellow", "background-color"],
   ["border-bottom:1px solid", "border-bottom-style"],
   ["margin-left:1in", "margin-left"],
   ["direction:rtl", "direction"],
@@ -333,7 +337,13 @@ describe("the CSS of a record", () => {
     });
 
     test("frames nothing in an ordinary export", async () => {
-      for (const name of ["word_export", "cms_export", "libreoffice_export"]) {
+      for (const name of [
+        "word_export",
+        "cms_export",
+        "libreoffice_export",
+        "google_docs_export",
+        "drug_label_export",
+      ]) {
         const [text, ...signs] = await drawHtml(getTab(), await readFile(`test/guides/${name}.html`, "utf8"));
         assert.deepEqual(signs, [[], 0], name);
         assert.doesNotMatch(text, /\ufffd|not shown/, name);

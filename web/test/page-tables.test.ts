@@ -121,10 +121,9 @@ describe("a table that is wider than the screen", () => {
         (lines) => lines.map((line) => `<p><span>${line}</span></p>`).join("\n"),
         (lines) => `<ol>${lines.map((line) => `<li>${line}`).join("")}</ol>`,
       ];
-      for (const [index, join] of joinLines.entries()) {
-        // In the first table, the doses span two rows.
-        const cells = columns.map((lines, column) => `<td rowspan=${index ? 1 : 1 + column}>${join(lines)}`).join("");
-        const value = `<table><tr><td rowspan=2>Day<td>X<td>Y<td>Z<tr>${cells}<td>Oral<tr><td>Night<td>Codeine<td>30</table>`;
+      for (const join of joinLines) {
+        const cells = columns.map((lines) => `<td>${join(lines)}`).join("");
+        const value = `<table><tr><td rowspan=2>Day<td>X<td>Y<td>Z<tr>${cells}<td>Oral</table>`;
         const glyphs = await getTab().drawGlyphs({ value, format: "html" });
         const findGlyph = (text: string): Glyph => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text);
         for (const [name = "", dose = ""] of [
@@ -135,20 +134,36 @@ describe("a table that is wider than the screen", () => {
           assert.ok(isOnSameLine(findGlyph(name), findGlyph(dose)), `${name} in ${value}`);
           assert.ok(Math.abs(findGlyph(dose).x - findGlyph("500").x) < 2, `${dose} in ${value}`);
         }
-        const numbers = await getTab().reader.page.$$eval("li", (items) => items.map((item) => item.value));
-        assert.deepEqual(numbers, value.includes("<ol>") ? [1, 1, 2, 2, 3, 3] : []);
         assert.deepEqual(await getTab().reader.listTexts(".style-notice"), []);
       }
-      // The empty line may stand beside a name that wrapped on the author's screen.
-      const value = "<table><tr><td><p>Paracetamol<p>Morphine<td><p>500<p>&nbsp;<p>7</table>";
-      await getTab().drawRecord({ value, format: "html" });
-      assert.equal((await getTab().reader.listTexts("tr:only-child > [data-unstyled]")).length, 2);
+      const value = `|Drug|Dose|\n|-|-|\n|${columns.map((lines) => lines.join("<br>")).join("|")}|`;
+      const glyphs = await getTab().drawGlyphs({ value, format: "markdown" });
+      const [name, dose] = ["Morphine", "7"].map((text) => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text));
+      assert.ok(name && dose && isOnSameLine(name, dose));
+    });
+
+    test("frames a row whose lines another font or the page's own boxes would pair differently", async () => {
+      for (const cell of [
+        '<td style="font:16px monospace;width:23ch">Paracetamol for adults<br>Morphine',
+        '<td><img src="cross.png" alt="Not">Aspirin<br>Morphine',
+      ]) {
+        const value = `<table><tr><td>Drug<td>Dose<tr valign=top>${cell}<td>500<br>7</table>`;
+        await getTab().drawRecord({ value, format: "html" });
+        assert.equal((await getTab().reader.listTexts("tr + tr > [data-unstyled], .style-notice")).length, 3, cell);
+      }
+    });
+
+    test("wraps a table whose rows have at most one cell of several lines at the top, whatever its widths", async () => {
+      const text = "Take the tablets with a glass of water after a meal";
+      const value = `<table width=900><tr valign=top><td width=300>Adults<td width=600><p>${text}<p>${text}</table>`;
+      assert.ok((await getTab().drawGlyphs({ value, format: "html" })).every((glyph) => glyph.isVisible));
     });
 
     test("blurs the word at which a cell that is wider than the screen is cut", async () => {
       const sentence = "Adults and children over twelve years: take at most 4000 mg in one day";
       const values = [
         `<table><tr>${"<th>Weight10kg".repeat(9)}<tr><td colspan=9>${sentence}</table>`,
+        `<table><caption style="text-align:left">${sentence}</caption><tr>${"<th>Weight10kg".repeat(9)}</table>`,
         `<pre>${sentence}</pre>`,
         `<pre><b>Limit</b> ${sentence}</pre>`,
       ];
@@ -156,7 +171,7 @@ describe("a table that is wider than the screen", () => {
         await getTab().drawRecord({ value, format: "html" }, 350);
         const [readableText, text] = (await getTab().reader.page.evaluate(`(() => {
           const block = document.querySelector(".table, .columns");
-          const walker = document.createTreeWalker(block.querySelector("td, pre, .cell"), NodeFilter.SHOW_TEXT);
+          const walker = document.createTreeWalker(block.querySelector("caption, td, pre, .cell"), NodeFilter.SHOW_TEXT);
           let [readableText, text] = ["", ""];
           for (let node; (node = walker.nextNode()); text += node.data) {
             if (getComputedStyle(node.parentElement).filter !== "none") continue;

@@ -1,9 +1,13 @@
-// The closed allow-list of CSS. A declaration is converted or kept by converted-styles.ts, or has no effect on a meaning.
-// Any other is unsupported, and gets its element a frame. The browser's parser has expanded shorthands to longhands.
+// The closed allow-list of CSS. A declaration is converted by converted-styles.ts, or is neutral: applied-styles.ts
+// applies it, or it has no effect on a meaning. Any other is unsupported, and gets its element a frame. The browser's parser has expanded shorthands to longhands.
 
 import { INLINE_SELECTOR } from "./inline-text.js";
 
 const UNIT_PIXELS: Record<string, number> = { px: 1, pt: 4 / 3, pc: 16, in: 96, cm: 37.8, mm: 3.78, rem: 16 };
+const FONT_SIZE_KEYWORD_PIXELS: Record<string, number> = {
+  ...{ "xx-small": 9, "x-small": 10, small: 13 },
+  ...{ large: 18, "x-large": 24, "xx-large": 32, "xxx-large": 48 },
+};
 /** Text below this size cannot be read. */
 export const MIN_FONT_SIZE_PX = 6;
 /** A larger offset can put text under another column's heading, or outside the screen. */
@@ -13,14 +17,14 @@ const MAX_GAP_PX = 24;
 /** No value of these changes a meaning. Those of flex and grid layouts have an effect only if `display` has one. */
 const NEUTRAL_PROPERTY_PATTERN = new RegExp(
   `^(?:-(?:webkit|moz)-)?(?:${[
-    "--.*|(?:align|justify|flex|grid|transition|scroll|outline|break|page-break|overscroll)-.*|order|(?:row|column)-gap",
+    "--.*|(?:align|justify|flex|grid|transition|scroll|break|page-break|overscroll)-.*|order|(?:row|column)-gap",
     "background-(?:attachment|origin|position.*|repeat.*|size)|border-(?:collapse|.*(?:color|radius|spacing|width))",
     "border-image-(?:outset|repeat|slice)|box-sizing|caption-side|caret-color|clear|color-scheme|cursor|empty-cells",
     "font-(?:kerning|optical-sizing|(?:osx-font-)?smoothing|stretch|variant-(?:caps|ligatures))|osx-font-smoothing",
     "(?:min-|max-)?height|aspect-ratio|hyphens|line-(?:break|height)|list-style-position|object-fit|orphans|overflow-wrap",
     "page|pointer-events|print-color-adjust|tab-size|table-layout|tap-highlight-color|user-select|widows|word-break",
     "text-(?:align.*|autospace|justify|rendering|size-adjust|underline-.*|wrap.*|decoration-(?:skip-ink|style|thickness))",
-    "z-index",
+    "outline-(?:color|offset|width)|z-index",
   ].join("|")})$`,
 );
 /** These values of other properties have no effect on a meaning. */
@@ -69,6 +73,8 @@ const DEFAULT_DISPLAYS = {
   tfoot: "table-footer-group",
   caption: "table-caption",
   "li, summary": "list-item",
+  col: "table-column",
+  colgroup: "table-column-group",
 };
 
 /** Returns `NaN` unless `length` is a number with a unit. `percentBase` is the size of 100%. */
@@ -80,8 +86,9 @@ export function convertToPixels(length: string, fontSize = 16, percentBase = 600
 
 /** Returns a lower bound for `clamp`, and `NaN` for any other function. */
 export function computeFontSize(value: string, parentSize: number): number {
-  if (/^(?:|inherit|unset|larger)$/.test(value)) return parentSize;
-  if (/^[-a-z]+$/.test(value)) return value === "smaller" ? parentSize / 1.2 : value.endsWith("small") ? 10 : 16;
+  if (/^(?:|inherit|unset)$/.test(value)) return parentSize;
+  if (value === "smaller" || value === "larger") return value === "smaller" ? parentSize / 1.2 : parentSize * 1.2;
+  if (/^[-a-z]+$/.test(value)) return FONT_SIZE_KEYWORD_PIXELS[value] ?? 16;
   return convertToPixels(/^clamp\(([^,]*),/.exec(value)?.[1] ?? value, parentSize, parentSize);
 }
 

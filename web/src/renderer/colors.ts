@@ -1,10 +1,11 @@
-// The colours of a record. The page keeps their hues, in shades that can be read on its light and its dark background.
+// The colours of a record.
 
 /** Red, green and blue from 0 to 255, and alpha from 0 to 1. */
 export type Color = [number, number, number, number];
 
 export const BLACK: Color = [0, 0, 0, 1];
 export const WHITE: Color = [255, 255, 255, 1];
+export const LINK_COLOR: Color = [0, 0, 238, 1];
 /** Text whose channels all differ by less than this from those of its background may be meant as hidden. */
 const MIN_CHANNEL_DIFFERENCE = 48;
 
@@ -36,15 +37,11 @@ export function areSimilar(first: Color, second: Color, maxDifference = MIN_CHAN
   return first.every((channel, index) => Math.abs(channel - (second[index] ?? 0)) < maxDifference);
 }
 
-/** Returns the CSS colour of text. Black and white are the page's own colour of text. */
-export function formatTextColor(color: Color): string {
-  const pageColor = "var(--text, CanvasText)";
-  if (areSimilar(color, BLACK, 64) || areSimilar(color, WHITE)) return pageColor;
-  return `color-mix(in srgb, rgba(${color}) 55%, ${pageColor})`;
+export function formatColor(color: Color): string {
+  return `rgba(${color})`;
 }
 
-/** Returns a translucent CSS image, which leaves the background colour of a sticky cell opaque. */
-export function formatTint(color: Color): string {
-  const tint = `rgba(${color.slice(0, 3)},0.3)`;
-  return `linear-gradient(${tint},${tint})`;
+/** Returns black or white, whichever can be read on `background`. */
+export function selectReadableColor([red, green, blue]: Color): Color {
+  return 0.3 * red + 0.6 * green + 0.1 * blue < 128 ? WHITE : BLACK;
 }

@@ -1,22 +1,17 @@
 // Gives the styles of allowed-styles.ts their effect, and frames each element that has any other. The `data-unstyled`
 // attribute names the cause of a frame, and `data-style` has the declarations that html.ts applies.
 
-import {
-  COPIED_VALUE_PATTERNS,
-  computeFontSize,
-  convertToPixels,
-  isConverted,
-  isNeutral,
-  MIN_FONT_SIZE_PX,
-} from "./allowed-styles.js";
+import { isConverted, isNeutral, MIN_FONT_SIZE_PX } from "./allowed-styles.js";
+import { addDeclaration, applyDeclarations, type Box, formatLength, INITIAL_BOX } from "./applied-styles.js";
 import {
   areSimilar,
   BLACK,
   blendColors,
   type Color,
-  formatTextColor,
-  formatTint,
+  formatColor,
+  LINK_COLOR,
   parseColor,
+  selectReadableColor,
   WHITE,
 } from "./colors.js";
 import { INLINE_SELECTOR } from "./inline-text.js";
@@ -27,16 +22,16 @@ import { convertSymbols, SYMBOL_FONT_PATTERN } from "./symbol-fonts.js";
 
 /** White space that may put text in a column. Two spaces after a sentence do not. */
 const COLUMN_GAP_PATTERN = /\t|(?:^|[^.!?]) {2}/;
-/** The page draws its own borders and margins for these. */
-const OWN_BOX_SELECTOR = "html, body, table, thead, tbody, tfoot, tr, ul, ol, blockquote, hr, img";
 /** The defaults that Google Docs declares for a run of text. */
 const DEFAULT_DECLARATION_PATTERN =
   /(?:font-style: normal|font-weight: 400|text-decoration: none|vertical-align: baseline);/g;
-/** A smaller margin or padding is not an indentation. */
-const MIN_INDENT_PX = 12;
+/** A browser's own style sheet gives these a size, an indentation or a colour. */
+const DEFAULT_STYLE_SELECTOR =
+  "h1, h2, h3, h5, h6, small, sub, sup, ul, ol, dir, menu, li, dd, blockquote, figure, table, td, th, a, mark, [align]";
+const YELLOW: Color = [255, 255, 0, 1];
 
 /** What an element inherits in the record's own drawing. */
-interface InheritedStyle {
+interface InheritedStyle extends Box {
   /** Empty for a font that draws the stored characters. */
   symbolFont: string;
   /** The nearest element that names a font, its declaration, and whether each font in it draws the stored characters. */
@@ -44,11 +39,6 @@ interface InheritedStyle {
   isStruck: boolean;
   /** A value of `white-space` or `white-space-collapse`. */
   whiteSpace: string;
-  fontSize: number;
-  /** The total indentation in pixels at the start of a line, of which the page keeps half. */
-  indent: number;
-  /** The further indentation in pixels of a block's first line, which the page drops. */
-  textIndent: number;
   color: Color;
   background: Color;
 }
@@ -57,9 +47,7 @@ const INITIAL_STYLE: InheritedStyle = {
   symbolFont: "",
   isStruck: false,
   whiteSpace: "",
-  fontSize: 16,
-  indent: 0,
-  textIndent: 0,
+  ...INITIAL_BOX,
   color: BLACK,
   background: WHITE,
 };
@@ -73,20 +61,25 @@ export function isHiddenByStyle({ declaration }: ElementStyle): boolean {
   return declaration.display === "none" || /hidden|collapse/.test(declaration.visibility) || isTransparent;
 }
 
-/** `element` must be sanitized, and its hidden descendants replaced. */
-export function convertStyles(element: HTMLElement, styles: ElementStyles, parentStyle = INITIAL_STYLE): void {
+/**
+ * `element` must be sanitized, and its hidden descendants replaced. Returns the largest total of the horizontal offsets
+ * of a box in it, in pixels.
+ */
+export function convertStyles(element: HTMLElement, styles: ElementStyles, parentStyle = INITIAL_STYLE): number {
   const style = styles.get(element);
-  if (style?.isOmitted) return;
-  const inherited = style ? inheritStyle(element, style, parentStyle) : parentStyle;
+  if (style?.isOmitted) return 0;
+  if (style) checkDeclarations(element, style);
+  const hasStyle = style || element.matches(DEFAULT_STYLE_SELECTOR);
+  const inherited = hasStyle ? inheritStyle(element, style, parentStyle) : parentStyle;
   if (style) {
-    checkDeclarations(element, style);
-    copyDeclarations(element, style.declaration, inherited, parentStyle);
+    applyColors(element, style.declaration, inherited, parentStyle);
     if (!element.dataset.unstyled) removeRedundantDeclarations(style.declaration, inherited, parentStyle);
   }
+  let maxIndent = inherited.offsets.left + inherited.offsets.right + Math.max(0, inherited.textIndent);
   // A font whose characters are converted is no longer a dropped style.
   if (inherited.symbolFont) style?.declaration.removeProperty("font-family");
   for (const node of [...element.childNodes]) {
-    if (node instanceof HTMLElement) convertStyles(node, styles, inherited);
+    if (node instanceof HTMLElement) maxIndent = Math.max(maxIndent, convertStyles(node, styles, inherited));
     else if (node instanceof Text) convertText(node, element, inherited);
   }
   const { verticalAlign, fontVariantPosition } = style?.declaration ?? {};
@@ -98,9 +91,10 @@ export function convertStyles(element: HTMLElement, styles: ElementStyles, paren
   }
   // An element without text may draw a shape, such as a minus sign or a tick.
   const isEmpty = (): boolean => !element.textContent?.trim() && !element.querySelector("img, td, th, .omitted");
-  if (element.dataset.unstyled && !element.matches("img, hr, br, .omitted") && isEmpty()) {
+  if (element.dataset.unstyled && !element.matches("img, hr, br, col, colgroup, .omitted") && isEmpty()) {
     element.append(createNotice(element.ownerDocument));
   }
+  return maxIndent;
 }
 
 /** A declaration that repeats the inherited or the default value is no change of style inside a number. */
@@ -117,7 +111,8 @@ function removeRedundantDeclarations(
 }
 
 function frameElement(element: HTMLElement, cause: string): void {
-  element.dataset.unstyled ??= cause;
+  // A column has no box that could have a frame.
+  ((element.matches("col, colgroup") && element.closest("table")) || element).dataset.unstyled ??= cause;
 }
 
 function checkDeclarations(element: HTMLElement, style: ElementStyle): void {
@@ -139,8 +134,12 @@ function checkDeclarations(element: HTMLElement, style: ElementStyle): void {
   }
 }
 
-function inheritStyle(element: HTMLElement, style: ElementStyle, parent: InheritedStyle): InheritedStyle {
-  const { declaration, hasUnknownFont } = style;
+function inheritStyle(element: HTMLElement, style: ElementStyle | undefined, parent: InheritedStyle): InheritedStyle {
+  const { declaration = document.createElement("span").style, hasUnknownFont } = style ?? {};
+  const isInline = element.matches(INLINE_SELECTOR);
+  if (/^(?:ltr|rtl)$/.test(declaration.direction) && (!isInline || /embed|isolate/.test(declaration.unicodeBidi))) {
+    element.dir = declaration.direction;
+  }
   const getValue = (name: string): string => declaration.getPropertyValue(name).replace(/^(?:inherit|unset)$/, "");
   const readColor = (name: string, initialColor?: Color): Color | undefined => {
     const value = getValue(name);
@@ -149,68 +148,48 @@ function inheritStyle(element: HTMLElement, style: ElementStyle, parent: Inherit
     if (value && !color) frameElement(element, `${name}: ${value}`);
     return color;
   };
-  const inherited = { ...parent, fontSize: computeFontSize(declaration.fontSize, parent.fontSize) };
+  const inherited = { ...parent, ...applyDeclarations(element, declaration, parent) };
   if (getValue("font-family")) {
     const [firstName = ""] = listFontNames(declaration);
     inherited.symbolFont = SYMBOL_FONT_PATTERN.test(firstName) ? firstName : "";
     inherited.namedFont = { element, cssText: `font-family: ${declaration.fontFamily}`, isUnicode: !hasUnknownFont };
   }
-  if (getValue("text-indent")) inherited.textIndent = convertToPixels(getValue("text-indent")) || 0;
   inherited.isStruck ||= declaration.textDecorationLine.includes("line-through") && !element.matches("s, del");
   inherited.whiteSpace = getValue("white-space-collapse") || getValue("white-space") || parent.whiteSpace;
-  inherited.color = readColor("color", BLACK) ?? parent.color;
-  inherited.background = blendColors(readColor("background-color") ?? parent.background, parent.background);
+  const wrapMode = getValue("text-wrap-mode") || getValue("white-space");
+  // Like a width, this has an effect only in a table that paired-lines.ts draws as on a desktop.
+  if (wrapMode === "nowrap") element.dataset.nowrap = "";
+  const isMark = element.matches("mark");
+  const defaultColor = element.matches("a[href]") ? LINK_COLOR : isMark ? BLACK : parent.color;
+  inherited.color = readColor("color", BLACK) ?? (declaration.color ? parent.color : defaultColor);
+  const defaultBackground = isMark && !declaration.backgroundColor ? YELLOW : parent.background;
+  inherited.background = blendColors(readColor("background-color") ?? defaultBackground, parent.background);
   return inherited;
 }
 
-/** Keeps what a guide can refer to, or show a structure with: emphasis, colours, list markers, borders and indentation. */
-function copyDeclarations(
+/** A record whose colours repeat the defaults gets no declaration, and so follows the page's colour scheme. */
+function applyColors(
   element: HTMLElement,
   declaration: CSSStyleDeclaration,
   inherited: InheritedStyle,
   parent: InheritedStyle,
 ): void {
-  const isInline = element.matches(INLINE_SELECTOR);
-  if (/^(?:ltr|rtl)$/.test(declaration.direction) && (!isInline || /embed|isolate/.test(declaration.unicodeBidi))) {
-    element.dir = declaration.direction;
+  const hasOwnColors = element.matches("a[href], mark");
+  if (declaration.color && (hasOwnColors || String(inherited.color) !== String(parent.color))) {
+    addDeclaration(element, "color", formatColor(inherited.color));
   }
-  let cssText = "";
-  for (const [name, pattern] of Object.entries(COPIED_VALUE_PATTERNS)) {
-    // Struck text gets an `s` element, and a link keeps the page's underline.
-    const value = declaration.getPropertyValue(name).replace("line-through", "");
-    const isOwnLine = name === "text-decoration-line" && element.matches("a, s, del, strike");
-    if (pattern.test(value.trim()) && !isOwnLine) cssText += `${name}:${value};`;
-  }
-  if (!areSimilar(inherited.color, parent.color, 1) && !element.closest("a")) {
-    if (!CSS.supports("color", "color-mix(in srgb, red, red)")) frameElement(element, "color");
-    cssText += `color:${formatTextColor(inherited.color)};`;
-  }
-  if (!areSimilar(inherited.background, parent.background, 1)) {
-    const isShape = !element.matches("td, th, :not(:empty)") && /width|height|padding/.test(declaration.cssText);
-    if (isShape) frameElement(element, "background-color");
-    cssText += `background-image:${formatTint(inherited.background)};`;
-  }
-  for (const side of element.matches(OWN_BOX_SELECTOR) ? [] : ["top", "right", "bottom", "left"]) {
-    const getValue = (name: string): string => declaration.getPropertyValue(name.replace("*", side));
-    const hasBorder =
-      !/^(?:|none|hidden|initial|unset)$/.test(getValue("border-*-style")) && getValue("border-*-width") !== "0px";
-    if (hasBorder && !element.matches("td, th")) cssText += `border-${side}:1px solid;padding-${side}:0.25em;`;
-    const logicalSide = { left: "inline-start", right: "inline-end" }[side];
-    if (isInline || !logicalSide) continue;
-    for (const name of [side, logicalSide]) {
-      const lengths = [`margin-${name}`, `padding-${name}`].map((property) => convertToPixels(getValue(property)) || 0);
-      const indent = lengths.reduce((total, length) => total + length);
-      // Half of the indentation fits a phone. The constant leaves space for a list marker, or a cell's padding.
-      const [property, offset] = element.matches("td, th")
-        ? ["padding", 8]
-        : ["margin", element.matches("li") ? 24 : 0];
-      if (indent < MIN_INDENT_PX) continue;
-      cssText += `${property}-${name}:${indent / 2 + offset}px;`;
-      const startSide = element.closest<HTMLElement>("[dir]")?.dir === "rtl" ? "right" : "left";
-      if (name === startSide || name === "inline-start") inherited.indent += indent;
-    }
-  }
-  if (cssText) element.dataset.style = cssText;
+  const isChanged = !areSimilar(inherited.background, parent.background, 1);
+  const isOpaque = parseColor(declaration.backgroundColor)?.[3] === 1;
+  // A cell may cover the colour of its column.
+  const coversColumn =
+    isOpaque && element.matches("tbody, tr, td, th") && !!element.closest("table")?.querySelector(":scope > colgroup");
+  if (!isChanged && !coversColumn && !(declaration.backgroundColor && element.matches("mark"))) return;
+  const isShape =
+    !element.matches("td, th, col, colgroup, :not(:empty)") && /width|height|padding/.test(declaration.cssText);
+  if (isShape) frameElement(element, "background-color");
+  // A cell that stays in view while its table scrolls takes its opaque background from `--background`.
+  for (const name of ["background-color", "--background"])
+    addDeclaration(element, name, formatColor(inherited.background));
 }
 
 function convertText(node: Text, parent: HTMLElement, style: InheritedStyle): void {
@@ -222,15 +201,20 @@ function convertText(node: Text, parent: HTMLElement, style: InheritedStyle): vo
       return;
     }
     const isFaint = areSimilar(blendColors(style.color, style.background), style.background);
-    if ((isFaint || !(style.fontSize >= MIN_FONT_SIZE_PX)) && !parent.closest("[data-unstyled]")) {
-      frameElement(parent, isFaint ? "color" : "font-size");
+    if (isFaint || !(style.fontSize >= MIN_FONT_SIZE_PX)) {
+      if (!parent.closest("[data-unstyled]")) frameElement(parent, isFaint ? "color" : "font-size");
+      // An unsupported declaration, such as a background image, may make the text readable in the author's browser.
+      const wrapper = parent.insertBefore(ownerDocument.createElement("span"), node);
+      wrapper.append(node);
+      if (isFaint) addDeclaration(wrapper, "color", formatColor(selectReadableColor(style.background)));
+      if (style.fontSize < MIN_FONT_SIZE_PX) addDeclaration(wrapper, "font-size", formatLength(INITIAL_BOX.fontSize));
     }
     if (style.symbolFont) node.data = convertSymbols(node.data, style.symbolFont);
     const { namedFont } = style;
     // Only the named font defines what a character for private use looks like.
     if (namedFont && /\p{Co}/u.test(node.data)) frameElement(parent, namedFont.cssText);
     if (namedFont?.isUnicode === false && !style.symbolFont) frameElement(namedFont.element, namedFont.cssText);
-    if (style.isStruck) parent.insertBefore(ownerDocument.createElement("s"), node).append(node);
+    if (style.isStruck) node.parentNode?.insertBefore(ownerDocument.createElement("s"), node).append(node);
   }
   if (!/^(?:pre|break-spaces)/.test(style.whiteSpace) || parent.closest("pre")) return;
   if (parent.matches("table, thead, tbody, tfoot, tr, ul, ol, dl") && !node.data.trim()) return;

@@ -1,6 +1,7 @@
 // Keeps a dropped style from changing a value. Where a style that has no structural equivalent changes inside a number or
 // its unit, the reader sees U+FFFD.
 
+import { addDeclaration } from "./applied-styles.js";
 import { separateBoxes } from "./box-gaps.js";
 import { REPLACEMENT_CHARACTER } from "./characters.js";
 import { convertStyles } from "./converted-styles.js";
@@ -17,7 +18,8 @@ const UNIT_PATTERN = /(\p{N}[^\S\n]*)([\p{LC}/]{2,})/gu;
 
 /** `body` must be sanitized. */
 export function replaceStyles(body: HTMLElement, styles: ElementStyles): void {
-  convertStyles(body.parentElement ?? body, styles);
+  const maxIndent = convertStyles(body.parentElement ?? body, styles);
+  addDeclaration(body, "--max-indent", String(Math.max(1, maxIndent)));
   for (const block of [body, ...body.querySelectorAll(`:not(${INLINE_SELECTOR})`)]) {
     markStyleChanges(block, styles);
     separateBoxes(block, styles);

@@ -1,11 +1,12 @@
 // Turns HTML, also that of Markdown, into elements that run no script and request nothing.
 
-import { alignCellLines } from "./cell-lines.js";
-import { isHiddenByStyle } from "./converted-styles.js";
+import { checkNesting } from "./complexity.js";
 import { replaceStyles } from "./dropped-styles.js";
 import { createElement, renameElement } from "./elements.js";
+import { replaceHiddenContent } from "./hidden-content.js";
 import { isExternalUrl, markLink } from "./links.js";
 import type { RendererMessages } from "./options.js";
+import { markPairedRows } from "./paired-lines.js";
 import {
   createNotice,
   droppedStyles,
@@ -28,11 +29,16 @@ const END_MARKER = '<hr class="tpir-end-of-record" hidden>';
 export function renderHtml(html: string, format: MarkupFormat, messages: RendererMessages): HTMLElement {
   const body = sanitizeHtml(html + END_MARKER);
   const endMarker = body.querySelector(END_MARKER_SELECTOR);
-  if (endMarker) endMarker.remove();
-  else if (!body.lastElementChild?.matches("bdi.omitted")) body.append(createNotice(body.ownerDocument));
-  for (const element of body.querySelectorAll("*")) replaceHiddenContent(element);
+  endMarker?.remove();
+  replaceHiddenContent(body);
+  const endsWithNotice = body.lastChild instanceof Element && body.lastChild.matches("bdi.omitted");
+  if (!endMarker && !endsWithNotice) {
+    body.append(createNotice(body.ownerDocument));
+  }
   for (const element of body.querySelectorAll("*")) markAbsentIcon(element);
   replaceStyles(body, droppedStyles);
+  // Unknown elements have become inline ones, and line feeds may have become elements.
+  checkNesting(body);
   for (const element of [body, ...body.querySelectorAll<HTMLElement>("*")]) {
     const hasContent = element.textContent?.trim() || (element.textContent && element.matches(ICON_SELECTOR));
     if (unstyledElements.has(element) && hasContent) element.dataset.unstyled ??= "";
@@ -54,6 +60,7 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
   const unsupportedStyle = body.closest("[data-unstyled]")?.getAttribute("data-unstyled");
   if (typeof unsupportedStyle === "string") container.dataset.unstyled = unsupportedStyle;
   // The page's policy forbids `style` attributes, but not the same declarations from a script.
+  container.style.cssText = (body.parentElement?.dataset.style ?? "") + (body.dataset.style ?? "");
   for (const element of container.querySelectorAll<HTMLElement>("[data-style]")) {
     element.style.cssText = element.dataset.style ?? "";
     element.removeAttribute("data-style");
@@ -67,6 +74,10 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
     box.setAttribute("aria-label", box.matches(".done") ? messages.taskDone : messages.taskOpen);
   }
   for (const list of container.querySelectorAll("ol")) keepListNumbers(list);
+  for (const table of container.querySelectorAll("table")) {
+    markPairedRows(table);
+    table.classList.toggle("grid", !hasOwnBorders(table));
+  }
   arrangeSpacedColumns(container, format, body.matches(".doc-content"));
   for (const block of container.querySelectorAll("pre")) {
     const hasOnlyText = !block.querySelector(':not(code), [data-unstyled]:not([data-unstyled=""])');
@@ -75,8 +86,26 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
       : createElement("div", { className: "columns" }, [createElement("pre", {}, [...block.childNodes])]);
     renameElement(block, "div").replaceChildren(content);
   }
-  for (const table of container.querySelectorAll("table")) alignCellLines(table);
+  container.className = format === "html" ? "markup authored" : "markup";
+  container.classList.toggle("exact", !!container.querySelector(".paired, .spaced"));
+  container.classList.toggle("has-spaced-rows", !!container.querySelector(".spaced"));
+  // The author chose colours, and the transparent parts of images, for a white background.
+  const hasColors = [container, ...container.querySelectorAll<HTMLElement>("[style]")].some(({ style }) =>
+    style.cssText.includes("rgb"),
+  );
+  container.classList.toggle("paper", hasColors || !!container.querySelector("img"));
   return container;
+}
+
+/** A border may be a fraction bar, or divide groups of rows. The page draws its own only around cells that are all alike. */
+function hasOwnBorders(table: HTMLTableElement): boolean {
+  if (table.matches("[rules], [frame]")) return true;
+  const parts = table.querySelectorAll<HTMLElement>(":scope > *, :scope > * > *, :scope > * > tr > *");
+  const borderStyles = [...parts].flatMap(({ style }) =>
+    ["top", "right", "bottom", "left"].map((side) => style.getPropertyValue(`border-${side}-style`)),
+  );
+  const hasBorderAttribute = table.matches('[border]:not([border="0"])');
+  return borderStyles.some((style) => style && (hasBorderAttribute || style !== "none"));
 }
 
 /** A sheet that the record lacks may draw a tick or a cross in an empty element. */
@@ -91,22 +120,6 @@ function labelNotice(notice: Element, messages: RendererMessages): void {
   notice.removeAttribute("title");
   if (!notice.textContent)
     notice.append(messages.omittedContent, ...(label ? [": ", createElement("bdi", {}, [label])] : []));
-}
-
-/** A script of the author's site may have revealed what a style hides, so the reader is told of it. */
-function replaceHiddenContent(element: Element): void {
-  const style = droppedStyles.get(element);
-  if (!style || !isHiddenByStyle(style)) return;
-  const hasContent = element.textContent?.trim() || element.querySelector("img, .omitted");
-  const notices = hasContent ? [createNotice(element.ownerDocument)] : [];
-  const isCell = element.matches("td, th");
-  if (isCell && style.declaration.display !== "none") element.replaceChildren(...notices);
-  else if (isCell || element.matches("tr, thead, tbody, tfoot")) {
-    const table = element.closest("table");
-    if (!table?.nextElementSibling?.matches("bdi.omitted")) table?.after(...notices);
-    element.setAttribute("hidden", "");
-  } else if (element.matches("li, dt, dd, caption, summary")) element.replaceChildren(...notices);
-  else element.replaceWith(...notices);
 }
 
 /** Any image that is not in the record becomes its description, with a link if it is on another site. */

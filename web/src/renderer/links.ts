@@ -47,9 +47,32 @@ export function connectLinks(root: HTMLElement, { onExternalLink, onKeyLink }: R
     const url = parseUrl(destination);
     if (url) return onExternalLink?.(url);
     if (!destination.startsWith("#")) return onKeyLink?.(decodePath(destination.replace(/^\.?\/|#.*/g, "")));
-    const target = root.querySelector<HTMLElement>(`#${CSS.escape(ID_PREFIX + decodePath(destination.slice(1)))}`);
+    const target = findFragmentTarget(root, decodePath(destination.slice(1)));
     if (!target) return;
+    for (
+      let section = target.closest("details");
+      section;
+      section = section.parentElement?.closest("details") ?? null
+    ) {
+      section.open = true;
+    }
     if (!target.matches("a[href]")) target.tabIndex = -1;
-    target.focus();
+    target.focus({ preventScroll: true });
+    target.scrollIntoView();
   });
+}
+
+/** Returns the element with that `id` or anchor name, or else the heading for which GitHub generates that fragment. */
+function findFragmentTarget(root: HTMLElement, fragment: string): HTMLElement | undefined {
+  const target = root.querySelector<HTMLElement>(`#${CSS.escape(ID_PREFIX + fragment)}`);
+  if (target) return target;
+  const slugCounts = new Map<string, number>();
+  for (const heading of root.querySelectorAll<HTMLElement>("[data-rank]")) {
+    const text = (heading.textContent ?? "").trim().toLowerCase();
+    const slug = text.replace(/[^\p{L}\p{M}\p{N}\p{Pc} -]/gu, "").replaceAll(" ", "-");
+    const count = slugCounts.get(slug) ?? 0;
+    slugCounts.set(slug, count + 1);
+    if (fragment.toLowerCase() === (count ? `${slug}-${count}` : slug)) return heading;
+  }
+  return /^(?:top)?$/i.test(fragment) ? root : undefined;
 }

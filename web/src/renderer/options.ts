@@ -32,6 +32,7 @@ export interface RendererMessages {
   omittedContent: string;
   scrollNotice: string;
   styleNotice: string;
+  drawingError: string;
   alertNote: string;
   alertTip: string;
   alertImportant: string;

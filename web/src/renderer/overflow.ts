@@ -4,29 +4,50 @@
 
 import { createElement } from "./elements.js";
 import type { RendererMessages } from "./options.js";
+import { selectTableLayouts } from "./paired-lines.js";
 
 /** The least size of a font, as a fraction of its normal one. */
 const MIN_FONT_SCALE = 0.75;
+/** Text that its author has made this small does not shrink further. */
+const MIN_FONT_SIZE_PX = 11;
 /** The first column of a scrolling table stays in view if it takes at most this fraction of the width. */
 const MAX_STICKY_FRACTION = 0.4;
 /** Allows for borders and rounding, and is less than the padding of a cell. */
 const EDGE_TOLERANCE_PX = 2;
 /** An arrow key scrolls by up to this distance, so a cell needs this much spare width to come wholly into view. */
 const SCROLL_STEP_PX = 48;
-const CELL_SELECTOR = "td, th, .cell:not(.gap)";
+const CELL_SELECTOR = "td, th, caption, .cell:not(.gap)";
 
 function isOverflowing(element: Element): boolean {
   return element.scrollWidth > element.clientWidth;
 }
 
-/** Fits the content of `root` now, if it is displayed, and again whenever its width changes. */
-export function fitContent(root: HTMLElement, messages: RendererMessages): void {
+/** Spaced rows do not shrink, because the prose between them would. */
+function computeMinScale(block: HTMLElement): number {
+  if (block.matches(".spaced-rows")) return 1;
+  const sizes = Array.from(block.querySelectorAll("[style*=font-size]:not(sub, sup)"), (element) =>
+    element.textContent?.trim() ? Number.parseFloat(getComputedStyle(element).fontSize) : Infinity,
+  ).sort((first, second) => first - second);
+  const medianSize = sizes[sizes.length >> 1] ?? Infinity;
+  return Math.min(1, Math.max(MIN_FONT_SCALE, MIN_FONT_SIZE_PX / medianSize));
+}
+
+/**
+ * Fits the content of `root` now, if it is displayed, and again whenever its width changes. Each fit may add frames, and
+ * then calls `onFit`.
+ */
+export function fitContent(root: HTMLElement, messages: RendererMessages, onFit: () => void): void {
   const tables = [...root.querySelectorAll("table")].filter((table) => !table.parentElement?.closest("table"));
   const regions = tables.map((table, index) => {
     const region = createElement("section", { className: "table", dir: table.dir });
     region.setAttribute("aria-label", messages.tableLabel.replace("{position}", String(index + 1)));
     table.replaceWith(region);
-    region.append(table);
+    region.append(createElement("div", { className: "scaled" }, [table]));
+    // Inside the region, a margin would take width from the cells, or move them past its edge.
+    for (const name of [...table.style].filter((name) => name.startsWith("margin"))) {
+      region.style.setProperty(name, table.style.getPropertyValue(name));
+      table.style.removeProperty(name);
+    }
     return region;
   });
   const blocks = [...regions, ...root.querySelectorAll<HTMLElement>(".columns")];
@@ -40,10 +61,15 @@ export function fitContent(root: HTMLElement, messages: RendererMessages): void 
       block.classList.remove("sticky");
       for (const name of ["--font-scale", "--rem-count"]) block.style.removeProperty(name);
     }
-    const scales = blocks.map((block) => (isOverflowing(block) ? (0.97 * block.clientWidth) / block.scrollWidth : 1));
-    for (const [index, scale] of scales.entries()) {
-      blocks[index]?.style.setProperty("--font-scale", String(Math.max(scale, MIN_FONT_SCALE)));
+    const remSize = Number.parseFloat(getComputedStyle(document.documentElement).fontSize);
+    for (const [index, size] of blocks.map((block) => getComputedStyle(block).fontSize).entries()) {
+      if (size) blocks[index]?.style.setProperty("--font-rem-count", String(Number.parseFloat(size) / remSize));
     }
+    selectTableLayouts(tables);
+    const scales = blocks.map((block) =>
+      isOverflowing(block) ? Math.max((0.97 * block.clientWidth) / block.scrollWidth, computeMinScale(block)) : 1,
+    );
+    for (const [index, scale] of scales.entries()) blocks[index]?.style.setProperty("--font-scale", String(scale));
     for (const block of blocks.filter(isOverflowing)) {
       block.tabIndex = 0;
       block.before(createElement("p", { className: "scroll-notice", dir: "auto" }, [messages.scrollNotice]));
@@ -52,10 +78,10 @@ export function fitContent(root: HTMLElement, messages: RendererMessages): void 
     splitWideCells(blocks.filter(isOverflowing));
     markClippedCells(blocks);
     // Paper cannot scroll, so the rules for print scale a block from this width to that of the page.
-    const remSize = Number.parseFloat(getComputedStyle(document.documentElement).fontSize);
     for (const [index, width] of blocks.map((block) => block.scrollWidth).entries()) {
       if (width > 0) blocks[index]?.style.setProperty("--rem-count", String(width / remSize));
     }
+    onFit();
   };
   // The height of `root` changes with its layout, so an empty element measures the width.
   const ruler = root.appendChild(createElement("div"));
@@ -67,13 +93,25 @@ export function fitContent(root: HTMLElement, messages: RendererMessages): void 
     fittedWidth = ruler.clientWidth;
   });
   observer.observe(ruler);
-  // A closed `details` element has no layout.
-  root.addEventListener("toggle", fitBlocks, { capture: true });
+  const sections = [...root.querySelectorAll("details")];
+  const describeSections = (): string => sections.map(({ open }) => Number(open)).join("");
+  let fittedSections = describeSections();
+  // A closed `details` element has no layout. Each one that is open from the start also fires this event.
+  const fitToggledSections = (): void => {
+    if (describeSections() !== fittedSections) fitBlocks();
+    fittedSections = describeSections();
+  };
+  root.addEventListener("toggle", fitToggledSections, { capture: true });
 }
 
 /** Returns whether the first cell of each row is in the first column, and every other cell fits beside that. */
 function canKeepFirstColumn(region: HTMLElement): boolean {
-  if (!region.hasAttribute("tabindex") || region.querySelector("[rowspan], [colspan], [hidden], td table"))
+  if (
+    !region.hasAttribute("tabindex") ||
+    region.querySelector(
+      "[rowspan], [colspan], [hidden], td table, col[style*=background], colgroup[style*=background]",
+    )
+  )
     return false;
   const cells = [...region.querySelectorAll<HTMLElement>("td, th")];
   const firstWidth = cells[0]?.offsetWidth ?? 0;
@@ -109,7 +147,7 @@ function markClippedCells(regions: HTMLElement[]): void {
   const states = regions.flatMap((region) => {
     const cells = [...region.querySelectorAll(`${CELL_SELECTOR}, .word`)];
     const left = region.getBoundingClientRect().left + region.clientLeft;
-    const cover = region.matches(".sticky") ? cells[0]?.getBoundingClientRect() : undefined;
+    const cover = region.matches(".sticky") ? region.querySelector("td, th")?.getBoundingClientRect() : undefined;
     return cells.map((cell) => {
       const isCovered = (box: DOMRect): boolean =>
         !!cover && cell.matches("tr > * + *") && measureOverlap(box, cover) > EDGE_TOLERANCE_PX;

@@ -1,10 +1,11 @@
 // The allow-list of HTML. An element that a browser would show keeps its text, or leaves a notice.
 
 import createSanitizer, { type Config, type DOMPurify } from "dompurify";
+import { checkNesting, checkSourceComplexity, checkTreeComplexity } from "./complexity.js";
 import { createAbsentStyleTest, createStyleReader, type ElementStyles, type StyleReader } from "./styles.js";
 
 const STRUCTURAL_TAGS =
-  "a abbr b bdi blockquote br caption cite code dd del details dfn div dl dt em figcaption figure h1 h2 h3 h4 h5 h6 hr " +
+  "a abbr b bdi blockquote br caption cite code col colgroup dd del details dfn div dl dt em figcaption figure h1 h2 h3 h4 h5 h6 hr " +
   "i img ins kbd li mark ol p pre q s samp small span strong sub summary sup table tbody td tfoot th thead time tr u ul var";
 /** The page has its own landmarks and no forms. Unwrapping these elements instead would join the text of two of them. */
 export const REPLACED_TAGS = {
@@ -20,18 +21,21 @@ export const OMITTED_TAGS = (
   "video xmp"
 ).split(" ");
 /** A browser shows no content for these. */
-export const UNDRAWN_TAGS =
-  "area base col colgroup datalist head link meta param rp script source style template track wbr".split(" ");
+export const UNDRAWN_TAGS = "area base datalist head link meta param rp script source style template track wbr".split(
+  " ",
+);
 const ALLOWED_TAGS = [STRUCTURAL_TAGS, ...Object.values(REPLACED_TAGS)].flatMap((tags) => tags.split(" "));
+
+const SHADOWING_SELECTOR = "button, embed, fieldset, form, iframe, img, input, object, output, select, textarea";
 
 export const END_MARKER_SELECTOR = "hr.tpir-end-of-record";
 
 const SANITIZER_CONFIG: Config & { RETURN_DOM: true } = {
   ALLOWED_TAGS,
-  ALLOWED_ATTR:
-    "align alt class colspan data-marker dir hidden href id lang open reversed rowspan scope src start title type value".split(
-      " ",
-    ),
+  ALLOWED_ATTR: (
+    "align alt border cellpadding cellspacing class colspan data-marker dir frame href id lang open reversed rowspan rules " +
+    "scope span src start title type value"
+  ).split(" "),
   // The protocols of links.ts, or a relative URL. The default pattern lacks `geo`.
   ALLOWED_URI_REGEXP: /^(?:(?:https?|mailto|tel|sms|geo):|[^a-z]|[a-z+.-]+(?:[^a-z+.:-]|$))/i,
   ALLOW_ARIA_ATTR: false,
@@ -62,8 +66,16 @@ export function sanitizeHtml(html: string): HTMLElement {
   }
   // Without support, the sanitizer would return its input.
   if (!sanitizer.isSupported) throw new Error("this browser does not support the HTML sanitizer");
+  checkSourceComplexity(html);
   const root = sanitizer.sanitize(html, SANITIZER_CONFIG) as HTMLElement;
   readStyle = undefined;
+  // The sanitizer removes an allowed element, with its content, if it suspects an attack on the parser.
+  for (const removal of sanitizer.removed) {
+    const element = "element" in removal ? removal.element : undefined;
+    if (element instanceof HTMLElement && ALLOWED_TAGS.includes(element.localName) && element.textContent?.trim()) {
+      throw new Error(`the sanitizer removed the content of a <${element.localName}> element`);
+    }
+  }
   return root.querySelector("body") ?? root.ownerDocument.createElement("body");
 }
 
@@ -78,64 +90,70 @@ function readLabel(element: Element): string {
   return (label || element.querySelector(":scope > title")?.textContent || title || "").trim();
 }
 
-function readDocumentStyles(root: Element): void {
+/** The `name` or `id` of a control or an image shadows the property of that name on its form and its document. */
+function removeShadowingNames(root: Element): void {
+  const { getAttribute, removeAttribute } = Element.prototype;
+  for (const element of root.querySelectorAll(SHADOWING_SELECTOR)) {
+    for (const attribute of ["name", "id"]) {
+      const name = getAttribute.call(element, attribute) ?? "";
+      if (name in HTMLFormElement.prototype || name in Document.prototype) removeAttribute.call(element, attribute);
+    }
+  }
+}
+
+/** The sanitizer removes an element that has a comment, and text that resembles a tag. */
+function removeComments(root: Element): void {
+  const iterator = document.createNodeIterator(root, NodeFilter.SHOW_COMMENT | NodeFilter.SHOW_PROCESSING_INSTRUCTION);
+  for (let node = iterator.nextNode(); node; node = iterator.nextNode()) node.parentNode?.removeChild(node);
+}
+
+function prepareDocument(root: Element): void {
+  removeShadowingNames(root);
+  checkTreeComplexity(root);
+  const totalDepth = checkNesting(root);
+  removeComments(root);
   // The marker must not keep the element before it from matching `:last-child`.
   const endMarker = root.querySelector(END_MARKER_SELECTOR);
   const parent = endMarker?.parentNode;
   endMarker?.remove();
-  [readStyle, lacksStyle] = [createStyleReader(root), createAbsentStyleTest(root)];
+  [readStyle, lacksStyle] = [createStyleReader(root, totalDepth), createAbsentStyleTest(root)];
   if (endMarker) parent?.append(endMarker);
-  for (const column of root.querySelectorAll("col, colgroup")) checkColumnStyle(column);
-}
-
-/** The page drops `col` elements, which can hide or shade a column. */
-function checkColumnStyle(column: Element): void {
-  const { declaration, conditionalStyles = [] } = readStyle?.(column, true) ?? {};
-  const hasEffect = [declaration, ...conditionalStyles].some((style) =>
-    /background|visibility/.test(style?.cssText ?? ""),
-  );
-  if (hasEffect) unstyledElements.add(column.closest("table") ?? column);
 }
 
 /** Runs before the sanitizer checks `element`, and adds only allowed elements. */
 function prepareElement(element: Element, tagName: string): void {
-  if (tagName === "html") readDocumentStyles(element);
+  if (tagName === "html") prepareDocument(element);
   if (UNDRAWN_TAGS.includes(tagName) || element.closest("head")) return;
   const { ownerDocument } = element;
   const isAllowed = ALLOWED_TAGS.includes(tagName) || tagName === "body" || tagName === "html";
-  const style = readStyle?.(element, isAllowed || tagName === "font");
+  const style = readStyle?.(element, isAllowed || /^(?:big|font|nobr|tt)$/.test(tagName));
   if (element.matches("input[type=hidden i]")) return;
-  // The page has no search that could reveal the content of `hidden="until-found"`.
-  if (element.matches("[hidden=until-found i]")) element.removeAttribute("hidden");
-  if (style?.declaration.display && style.declaration.display !== "none") element.removeAttribute("hidden");
+  if (tagName === "a" && !element.id && element.hasAttribute("name")) element.id = element.getAttribute("name") ?? "";
   // Word saves tabs as spaces, and states their number.
   const tabCount = /mso-tab-count:\s*(\d{1,2})/.exec(element.getAttribute("style") ?? "")?.[1];
   if (tabCount && !element.textContent?.trim()) element.textContent = "\t".repeat(Number(tabCount));
   const [label, isOmitted] = [readLabel(element), OMITTED_TAGS.includes(tagName)];
   const isEmpty = !element.firstElementChild && !element.textContent?.trim();
-  // Icon libraries add `aria-hidden` to every icon, but one that is all that a cell has is no decoration.
   const fillsCell = (): boolean => element.parentElement?.closest("td, th")?.textContent?.trim() === "";
-  const isDecoration = element.getAttribute("aria-hidden") === "true" && !fillsCell();
-  const isIcon = isEmpty && !isOmitted && !element.matches("br, hr, img, .omitted");
-  if (isIcon && (label || (element.matches("[aria-hidden], i[class]") && fillsCell()))) {
+  const isIcon = isEmpty && !isOmitted && !element.matches("br, col, colgroup, hr, img, .omitted");
+  // Icon libraries add `aria-hidden` to every icon, so it does not declare a decoration.
+  if (isIcon && (label || element.matches("[aria-hidden]") || (element.matches("i[class]") && fillsCell()))) {
     element.append(createNotice(ownerDocument, label));
   }
   if (label && tagName === "img") element.setAttribute("title", label);
   let replacement = element;
   if (isOmitted) {
-    // A decoration needs no notice, but still separates the digits on both sides of it.
-    replacement = isDecoration ? ownerDocument.createElement("span") : createNotice(ownerDocument, label);
+    replacement = createNotice(ownerDocument, label);
     element.before(replacement);
     if (style) style.isOmitted = true;
-    replacement.toggleAttribute("hidden", element.hasAttribute("hidden"));
   } else if (!isAllowed) {
     replacement = tagName === "button" ? createNotice(ownerDocument) : ownerDocument.createElement("span");
-    for (const name of ["dir", "hidden", "lang"].filter((name) => element.hasAttribute(name))) {
+    for (const name of ["dir", "id", "lang"].filter((name) => element.hasAttribute(name))) {
       replacement.setAttribute(name, element.getAttribute(name) ?? "");
     }
     replacement.append(...element.childNodes);
     element.after(replacement);
   }
-  if (tagName !== "html" && !(isOmitted && isDecoration) && lacksStyle(element)) unstyledElements.add(replacement);
+  if (tagName !== "html" && lacksStyle(element)) unstyledElements.add(replacement);
   if (style && !droppedStyles.has(replacement)) droppedStyles.set(replacement, style);
 }

@@ -61,7 +61,8 @@ export function arrangeSpacedColumns(body: HTMLElement, format: MarkupFormat, is
       }
       const isStacked = line.isRow && rowCount > 1;
       if (isStacked) block.dataset.unstyled ||= "tabs";
-      for (const edit of isStacked ? line.gaps : widenNumberGaps(line, inlineText.text)) {
+      // A further line in a paired row would shift the lines below it.
+      for (const edit of isStacked && !block.closest(".paired") ? line.gaps : widenNumberGaps(line, inlineText.text)) {
         edits.push(edit);
         addedLength += edit.replacement.length - (edit.end - edit.start);
       }

@@ -1,6 +1,7 @@
 // Draws lines whose spaces position their fields as a wide screen does: every space is kept, and the rows scroll together.
-// A field's position also depends on the record's font sizes, fixed-width fonts and indentation, so these rows keep them.
+// A row inherits the record's sizes and generic fonts, and has its indentation and alignment at the desktop's width.
 
+import { formatLength } from "./applied-styles.js";
 import { textStyles } from "./converted-styles.js";
 import { createElement } from "./elements.js";
 import type { TextRange } from "./grammar.js";
@@ -11,9 +12,6 @@ import { LAST_CELL_COLUMN_COUNT } from "./text.js";
 export interface SpacedLine extends TextRange {
   gaps: TextRange[];
 }
-
-/** The fixed-width families of text-fonts.ts. The page names no font of a record, because a system may download it. */
-const FIXED_WIDTH_FONT_PATTERN = /cou[rs]i|consol|menlo|monaco|mono(?!t)|\bcode|s typew/i;
 
 type InlinePart = TextRange & { node: Node };
 
@@ -33,25 +31,20 @@ export function createSpacedRows(block: HTMLElement, lines: SpacedLine[], range:
     if (last instanceof Text) range.setEnd(last, end - (parts.at(-1)?.start ?? 0));
     else if (last) range.setEndAfter(last);
     const offsets = [0, ...gaps.flatMap((gap) => [gap.start - start, gap.end - start])].reverse();
-    // The styles are read before the extraction, which copies text nodes. The last offset is the start of the row.
-    const styles = offsets.map((offset) => {
-      setRangeStart(range, parts, start + offset);
-      return textStyles.get(range.startContainer);
-    });
+    for (const offset of offsets) setRangeStart(range, parts, start + offset);
+    // The style is read before the extraction, which copies text nodes. The last offset is the start of the row.
+    const { textIndent = 0, textAlign = "", width = 0 } = textStyles.get(range.startContainer) ?? {};
     const row = createElement("div", { className: "row spaced" }, [range.extractContents()]);
     row.dataset.unstyled = "spaces";
     range.insertNode(row);
     // The row is a block, which ends its line.
     lineBreak?.parentNode?.removeChild(lineBreak);
-    const { indent = 0, textIndent = 0 } = styles.at(-1) ?? {};
-    // The row's ancestors have half of `indent`. Lengths in `em` shrink with the row.
-    row.style.marginInlineStart = `calc(${Math.max(0, indent + (start ? 0 : textIndent)) / 16}em - ${indent / 2}px)`;
-    for (const [index, cell] of splitRow(row, offsets, range).entries()) {
-      const { fontSize = 16, namedFont } = styles[index] ?? {};
-      cell.style.fontSize = `${fontSize / 16}em`;
-      if (FIXED_WIDTH_FONT_PATTERN.test(namedFont?.cssText ?? "")) cell.style.fontFamily = "ui-monospace, monospace";
-      row.prepend(cell);
-    }
+    if (!start) row.style.marginInlineStart = formatLength(textIndent);
+    const alignment = /center|right|end/.exec(textAlign)?.[0];
+    if (alignment) row.style.justifyContent = `safe ${alignment}`;
+    if (alignment) row.classList.add("aligned");
+    if (alignment && !block.closest("table")) row.style.minWidth = formatLength(width - (start ? 0 : textIndent));
+    for (const cell of splitRow(row, offsets, range)) row.prepend(cell);
   }
 }
 
@@ -65,7 +58,8 @@ export function wrapSpacedRows(root: HTMLElement): void {
   const children = [...parent.childNodes];
   const findIndex = (row: Element): number => children.findIndex((child) => child.contains(row));
   const content = children.slice(findIndex(first), findIndex(last) + 1);
-  const wrapper = parent.insertBefore(createElement("div", { className: "columns" }), content[0] ?? null);
+  const wrapper = createElement("div", { className: "scaled" });
+  parent.insertBefore(createElement("div", { className: "columns spaced-rows" }, [wrapper]), content[0] ?? null);
   for (const node of content) wrapper.append(node);
 }
 

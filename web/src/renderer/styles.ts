@@ -1,6 +1,7 @@
-// Reads the CSS that an HTML record declares for its elements. No sheet or `style` attribute is applied to the page.
+// Reads the CSS that an HTML record declares for its elements. No sheet or `style` attribute reaches the page.
 
 import { EM_SPACE } from "./characters.js";
+import { checkLimit } from "./complexity.js";
 import { computeCounters, formatCounter } from "./counters.js";
 import { INLINE_SELECTOR } from "./inline-text.js";
 import { listFontNames, readStyleSheets, type StyleRule } from "./style-rules.js";
@@ -8,6 +9,10 @@ import { isTextFont } from "./text-fonts.js";
 
 /** Limits the matches of all rules plus the characters that they generate. More would make the cascade slow. */
 const MAX_MATCH_COUNT = 200_000;
+/** Limits an upper bound of the elements that the browser visits to match all selectors. */
+const MAX_STEP_COUNT = 100_000_000;
+/** To match one element against these, the browser may visit all others. */
+const SCANNING_SELECTOR_PATTERN = /~(?!=)|:has\(| of /g;
 /** Each element copies the counters in its scope, so more would be slow. Google Docs has 18 rules for each list. */
 const MAX_COUNTER_RULE_COUNT = 500;
 /** A few names and numbers, without a function or a keyword that refers to another element. */
@@ -21,9 +26,29 @@ const CONTENT_PART_PATTERN =
 const PRESENTATIONAL_ATTRIBUTES = [
   ["font", "face", "font-family"],
   ["font", "color", "color"],
+  ["font", "size", "font-size"],
   ["body", "text", "color"],
   ["body, table, thead, tbody, tfoot, tr, td, th", "bgcolor", "background-color"],
+  ["body, table, thead, tbody, tfoot, tr, td, th", "background", "background-image"],
+  ["thead, tbody, tfoot, tr, td, th", "valign", "vertical-align"],
+  ["table, col, colgroup, td, th", "width", "width"],
+  ["tr, td, th", "height", "height"],
 ] as const;
+/** The style of the elements that the page replaces with others, and of the attributes without a value. */
+const PRESENTATIONAL_STYLES = {
+  "dialog:not([open]), [popover], [hidden]:not([hidden=until-found i])": "display:none",
+  address: "font-style:italic",
+  big: "font-size:larger",
+  center: "text-align:center",
+  fieldset: "border:1px solid;padding:0.5em",
+  "nobr, td[nowrap], th[nowrap]": "white-space:nowrap",
+  tt: "font-family:monospace",
+};
+const PRESENTATIONAL_SELECTOR = Object.keys(PRESENTATIONAL_STYLES).join();
+/** The sizes 1 to 7 of a `font` element. */
+const FONT_SIZE_KEYWORDS = ["x-small", "small", "medium", "large", "x-large", "xx-large", "xxx-large"];
+/** Limits the characters that all pseudo-elements generate, since `attr()` can repeat a long attribute. */
+const MAX_GENERATED_LENGTH = 65_536;
 /** Google Docs imports its fonts. Such a sheet has no other rule, and text-fonts.ts checks each font that is used. */
 const FONT_IMPORT_PATTERN =
   /@import url\(["']?https:\/\/(?:themes\.googleusercontent\.com\/fonts|fonts\.googleapis\.com)\/css2?\?/gi;
@@ -53,16 +78,22 @@ export type ElementStyles = WeakMap<Element, ElementStyle>;
 /** Returns `undefined` if nothing styles `element`. */
 export type StyleReader = (element: Element, isKnownTag: boolean) => ElementStyle | undefined;
 
-/** Matches the record's own sheets against the document of `root`, and inserts the text that they generate. */
-export function createStyleReader(root: Element): StyleReader {
+/**
+ * Matches the record's own sheets against the document of `root`, and inserts the text that they generate. `totalDepth`
+ * is the sum of the depths of its elements.
+ */
+export function createStyleReader(root: Element, totalDepth: number): StyleReader {
   const { rules, fontNames, textFontAliases, unsupportedRule } = readStyleSheets(root);
   const unsupportedRules = new Map<Element, string | undefined>([[root, unsupportedRule]]);
   const matchesByPseudoElement = new Map<string, Map<Element, StyleRule[]>>();
-  let matchCount = 0;
+  const elementCount = root.getElementsByTagName("*").length;
+  let [matchCount, stepCount] = [0, 0];
   for (const rule of rules.filter(({ pseudoElement }) => !IGNORED_PSEUDO_ELEMENT_PATTERN.test(pseudoElement))) {
     const matches = matchesByPseudoElement.get(rule.pseudoElement) ?? new Map<Element, StyleRule[]>();
     matchesByPseudoElement.set(rule.pseudoElement, matches);
-    const isValid = CSS.supports(`selector(${rule.selector})`);
+    const scanCount = rule.selector.match(SCANNING_SELECTOR_PATTERN)?.length ?? 0;
+    stepCount += (rule.selector.includes(" ") ? totalDepth : elementCount) + scanCount * elementCount * totalDepth;
+    const isValid = stepCount <= MAX_STEP_COUNT && CSS.supports(`selector(${rule.selector})`);
     const elements = isValid ? root.ownerDocument.querySelectorAll(rule.selector) : [];
     matchCount += elements.length * (1 + rule.style.content.length);
     if (!isValid || matchCount > MAX_MATCH_COUNT) unsupportedRules.set(root, rule.selector);
@@ -72,6 +103,7 @@ export function createStyleReader(root: Element): StyleReader {
   const elementRules = matchesByPseudoElement.get("") ?? new Map<Element, StyleRule[]>();
   const counters = readCounters(root, rules, elementRules, matchesByPseudoElement.get("before"));
   const generatedElements = new Set<Element>();
+  let generatedLength = 0;
   // A marker precedes `::before`, so it is inserted after it.
   for (const name of [...matchesByPseudoElement.keys()].filter(Boolean).sort()) {
     for (const [element, matchedRules] of matchesByPseudoElement.get(name) ?? []) {
@@ -83,6 +115,8 @@ export function createStyleReader(root: Element): StyleReader {
       );
       if (text === undefined) unsupportedRules.set(element, `::${name}`);
       if (typeof text !== "string") continue;
+      generatedLength += text.length;
+      checkLimit("generated characters", generatedLength, MAX_GENERATED_LENGTH);
       const span = Object.assign(root.ownerDocument.createElement("span"), { textContent: text });
       // A marker is never the sign of the number after it.
       if (name === "marker") span.textContent = text.replace(/\S$/, `$&${EM_SPACE}`);
@@ -95,7 +129,7 @@ export function createStyleReader(root: Element): StyleReader {
   return (element, isKnownTag) => {
     // Most elements have no style, and computing a cascade for each would be slow.
     const hasStyle = element.hasAttributes() || elementRules.has(element) || unsupportedRules.get(element);
-    if (!hasStyle && isKnownTag && element.localName !== "dialog") return undefined;
+    if (!hasStyle && isKnownTag && !element.matches(PRESENTATIONAL_SELECTOR)) return undefined;
     const matchedRules = elementRules.get(element) ?? [];
     const declaration = computeCascade(matchedRules, readPresentationalStyle(element), element.getAttribute("style"));
     if (generatedElements.has(element)) declaration.removeProperty("content");
@@ -144,13 +178,26 @@ function computeCascade(rules: StyleRule[], defaultText = "", inlineText: string
 /** Returns the CSS that the attributes of `element` stand for. */
 function readPresentationalStyle(element: Element): string {
   const { style } = document.createElement("span");
-  if (element.matches("dialog:not([open]), [popover]")) style.display = "none";
+  for (const [selector, cssText] of Object.entries(PRESENTATIONAL_STYLES)) {
+    if (element.matches(selector)) style.cssText += cssText;
+  }
   for (const [selector, attribute, property] of PRESENTATIONAL_ATTRIBUTES) {
-    const value = element.getAttribute(attribute);
-    if (!value || !element.matches(selector)) continue;
-    style.setProperty(property, attribute === "face" ? quoteFontNames(value) : value.replace(/^[\da-f]{6}$/i, "#$&"));
+    const value = element.getAttribute(attribute)?.trim();
+    if (value && element.matches(selector)) style.setProperty(property, convertAttribute(attribute, value));
   }
   return style.cssText;
+}
+
+/** Returns the CSS value of one of `PRESENTATIONAL_ATTRIBUTES`. */
+function convertAttribute(name: string, value: string): string {
+  if (name === "face") return quoteFontNames(value);
+  if (name === "background") return "url()";
+  if (name === "width" || name === "height")
+    return value.replace(/^([\d.]+)(%?).*/s, (_, number, unit) => number + (unit || "px"));
+  if (name === "valign") return value.replace(/^center$/i, "middle");
+  if (name !== "size") return value.replace(/^[\da-f]{6}$/i, "#$&");
+  const size = Number.parseInt(value, 10) + (/^[-+]/.test(value) ? 3 : 0);
+  return FONT_SIZE_KEYWORDS[Math.min(Math.max(size, 1), 7) - 1] ?? "";
 }
 
 /** Word processors write names such as `Wingdings 2` and `.VnTime` in `face`, which are invalid CSS without quotes. */
@@ -185,6 +232,8 @@ function computeGeneratedText(
     },
   );
   if (parts.includes(undefined)) return undefined;
+  const length = parts.reduce((total, part) => total + (part?.length ?? 0), 0);
+  checkLimit("generated characters", length, MAX_GENERATED_LENGTH);
   const text = parts.join("");
   // An icon font draws the characters for private use.
   if (/\p{Co}/u.test(text)) return undefined;

@@ -62,3 +62,15 @@ export function isTextFont(name: string): boolean {
   const suffix = VARIANT_SUFFIX_PATTERN.exec(name);
   return suffix !== null && name.length <= MAX_NAME_LENGTH && isTextFont(name.slice(0, suffix.index));
 }
+
+const FIXED_WIDTH_PATTERN = /cou[rs]i|consol|menlo|monaco|mono(?!t)|\bcode|s typew/;
+const SERIF_PATTERN = /(?<!sans.)serif|times|georgia|cambria|garamond|palatino|antiqua|book(?:man|$)|baskerville|tinos/;
+
+/**
+ * Returns the generic family that resembles the first of `names`, or `undefined` if that names no text font. The page
+ * names no font of a record, because a system may download it.
+ */
+export function selectGenericFamily([name = ""]: string[]): string | undefined {
+  if (!isTextFont(name) || /^(?:initial|revert)/.test(name)) return undefined;
+  return FIXED_WIDTH_PATTERN.test(name) ? "monospace, monospace" : SERIF_PATTERN.test(name) ? "serif" : "sans-serif";
+}

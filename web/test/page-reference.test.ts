@@ -1,0 +1,94 @@
+// The reference for an HTML record is the browser's own drawing of it, at a desktop's width. Whatever carries a meaning
+// is the same on the page, or has a frame or a notice. REFERENCE_SEED_COUNT selects a longer run.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { readOriginalWords, readPageWords } from "./support/drawn-words.js";
+import { generateHtml } from "./support/generated-html.js";
+import { describeRenderer, type RendererTab } from "./support/renderer.js";
+import { type Comparison, compareWords } from "./support/word-differences.js";
+
+const SEED_COUNT = Number(process.env.REFERENCE_SEED_COUNT ?? 60);
+const PHONE_WIDTH = 360;
+const BLANK_LINE = '<p style="margin:0;height:11pt"><span></span></p>';
+
+function createRow(attributes: string, ...cells: string[][]): string {
+  return `<table border=1><tr>${cells.map((lines) => `<td ${attributes}>${lines.join("<br>")}`).join("")}</table>`;
+}
+
+/** The page must draw each of these as the browser does, with no frame other than those of spaced rows. */
+const RECORDS = {
+  "the lines of a row's cells": [
+    createRow("valign=bottom", ["c100", "c101", "c102"], ["c103", "c104"]),
+    createRow("", ["c100", "c101", "c102", "c103"], ["c104", "c105"]),
+    createRow("", ["c100", "c101", "c102 for children over six years of age"], ["c103 twice a day after a meal"]),
+    createRow(
+      'valign=top style="font:16px monospace;width:22ch"',
+      ["c100 and children over 12 years", "c101", "c102"],
+      ["c103", "c104", "c105", "c106"],
+    ),
+    createRow(
+      'style="vertical-align:top;font-size:11pt;line-height:1"',
+      ["c100", "c101", "c102"],
+      [`${BLANK_LINE}c103`, "c104"],
+    ),
+    `<table><tr valign=top><td rowspan=2>c100 for children over six years of age<br>c101<td>c102<tr><td>c103</table>`,
+  ],
+  "a list directly inside a list": ["ul type=disc", "ul style=margin:0", 'ol style="padding-inline-start:48px"'].map(
+    (tag) => `<${tag}><li>p100</li><${tag}><li>p101</li></${tag.slice(0, 2)}><li>p102</li></${tag.slice(0, 2)}>`,
+  ),
+  "borders, indents, shades and colours": [
+    '<table><tr><td rowspan=2>c100<td style="border-bottom:1px solid black">c101<tr><td>c102</table>',
+    '<p>p100<p style="text-indent:.5in">p101<p>p102',
+    '<p><a name=_Hlk1><span style="color:red">w100</span></a> <a name=_Hlk2>w101</a>',
+    '<table><tr><td style="background:#F2F2F2">c100<tr style="background:#E2EFDA"><td>c101<tr><td>c102</table>',
+    "<p>w100 <font size=1>w101</font> <big>w102</big>",
+  ],
+  "hidden content and icons": [
+    "<h3>w100</h3><div hidden><p>w101</div><h3>w102</h3>",
+    '<ul style="list-style:none"><li><svg aria-hidden="true" width=9 height=9><path d="M0 0l9 9"/></svg> w100</ul>',
+    '<table><col><col style="visibility:collapse"><tr><td rowspan=2>c100<td>c101<td>c102<tr><td>c103<td>c104</table>',
+  ],
+  "a dose that spaces align": ["<h2>", "<h1>", "<p align=center>", '<p style="letter-spacing:2pt">'].map(
+    (tag) =>
+      `<body style="font-family:sans-serif">${tag}${["h100", "h101", "h102"].join("&nbsp;".repeat(5))}</h2>` +
+      `<p>w103${"&nbsp;".repeat(22)}d104<p>w105${"&nbsp;".repeat(70)}d106`,
+  ),
+};
+
+async function compareDrawings(tab: RendererTab, html: string): Promise<Comparison> {
+  const comparison = compareWords(await readOriginalWords(tab, html), await readPageWords(tab, html, PHONE_WIDTH));
+  const overflow = await tab.reader.page.$eval("html", (root) => root.scrollWidth - root.clientWidth);
+  if (overflow > 0) comparison.differences.push(`the page is ${overflow} px wider than the screen`);
+  return comparison;
+}
+
+describe("an HTML record beside the browser's own drawing", () => {
+  describeRenderer((getTab) => {
+    for (const [name, records] of Object.entries(RECORDS)) {
+      test(`keeps ${name}`, async () => {
+        for (const html of records) {
+          const { differences, framedWordCount } = await compareDrawings(getTab(), html);
+          assert.deepEqual(differences, [], html);
+          assert.ok(framedWordCount === 0 || html.includes("&nbsp;"), html);
+        }
+      });
+    }
+
+    test("has no unmarked difference in generated exports, and causes no request", async (context) => {
+      const failures = [];
+      const totals = { sharedLineCount: 0, wordCount: 0, framedWordCount: 0 };
+      for (let seed = 0; seed < SEED_COUNT; seed++) {
+        const comparison = await compareDrawings(getTab(), generateHtml(seed));
+        if (comparison.differences.length > 0)
+          failures.push(`seed ${seed}: ${comparison.differences.slice(0, 3).join("; ")}`);
+        for (const name of Object.keys(totals) as (keyof typeof totals)[]) totals[name] += comparison[name];
+      }
+      context.diagnostic(`${failures.length} of ${SEED_COUNT} records differ: ${JSON.stringify(totals)}`);
+      assert.deepEqual(failures, []);
+      assert.deepEqual(getTab().unexpectedRequests, []);
+      // Frames on everything would also pass the comparison.
+      assert.ok(totals.sharedLineCount > SEED_COUNT && totals.framedWordCount < totals.wordCount / 3);
+    });
+  });
+});
