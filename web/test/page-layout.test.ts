@@ -152,7 +152,37 @@ describe("the layout of a guide", () => {
             (glyph, index) => !glyphs.slice(0, index).some((other) => isOnSameLine(other, glyph)),
           ).length;
           const breakCount = VECTORS.twoReadings.includes(line) ? line.match(/\}\P{L}*?\{/gu)?.length : 0;
-          assert.equal(lineCount - 1, breakCount, line);
+          // So does a dash after a piece that starts with a digit.
+          const dashCount = breakCount && line.match(/\{\d[^{}]*\} \p{Pd} (?=\{)/gu)?.length;
+          assert.equal(lineCount - 1, (breakCount ?? 0) + (dashCount ?? 0), line);
+        }
+      }
+    });
+
+    test("draws no dash of a right-to-left range where the sign of its first number would be", async () => {
+      for (const value of ["يحفظ في درجة 2 - 8 °C", "ילדים 5 mg – 10 mg", "خذ 1 + 2 قرص"]) {
+        const glyphs = await drawGlyphs({ value });
+        const sign = glyphs.find(({ character }) => /[-–+]/.test(character)) ?? assert.fail();
+        assert.deepEqual(
+          glyphs.filter((glyph) => isOnSameLine(glyph, sign)),
+          [sign],
+          value,
+        );
+      }
+    });
+
+    test("breaks no line inside a number that ends a long word", async () => {
+      for (const [prefix, number = ""] of [
+        ["12.5mg/kg/dose,max", "1000mg"],
+        ["hydrochlorothiazide", "12.5mg"],
+      ]) {
+        for (let length = 0; length < 20; length += 2) {
+          const value = JSON.stringify({ drug: { dose: `${"x".repeat(length)}${prefix}${number}` } });
+          const [first = assert.fail(), ...others] = findGlyphs(await drawGlyphs({ value, format: "json" }), number);
+          assert.ok(
+            others.every((glyph) => isOnSameLine(first, glyph)),
+            value,
+          );
         }
       }
     });

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { readOriginalWords, readPageWords } from "./support/drawn-words.js";
 import { findOccurrences, type Glyph, listGlyphs } from "./support/glyphs.js";
 import { describeRenderer } from "./support/renderer.js";
+import { compareWords } from "./support/word-differences.js";
 
 const HEADINGS = ["Infant", "Child", "Adult"];
 /** Each dose, and the heading that it is below in the reference. */
@@ -73,5 +75,15 @@ describe("rows that typed spaces align", () => {
         assert.deepEqual(drawnPairs, [DOSES, DOSES]);
       });
     }
+
+    // This asserts the behaviour of an open bug. A named proportional font has the same effect, but the tests have none.
+    test("known bug: have a dose below another heading if CSS changes the widths of letters", async () => {
+      const gap = "&nbsp;".repeat(3);
+      const value = `<body style="font-family:sans-serif"><p style="text-transform:uppercase">h100 ${"little ".repeat(6)}${gap}h101${gap}h102
+        <p>w103${"&nbsp;".repeat(69)}d104`;
+      const [original, page] = [await readOriginalWords(getTab(), value), await readPageWords(getTab(), value, 360)];
+      assert.deepEqual(compareWords(original, page).differences, ["d104 is below h102"]);
+      assert.ok(page.every((word) => word.isFramed));
+    });
   });
 });

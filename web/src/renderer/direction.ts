@@ -27,9 +27,12 @@ const NUMBER_SEQUENCE_PATTERN =
   /(?: ?[\p{Pd}+−] +\.?|[\p{Pd}+−])?\p{N}+(?:(?: ?[\p{Pd}+−] +\.?|[^\S\n\t]|[\p{Pd}.,/:])\p{N}+)*/gu;
 const GROUPED_NUMBER_PATTERN =
   /(?:[\p{Pd}+−] \.?|[\p{Pd}+−])?\p{N}+(?:[^\S\n\t](?:\p{N}{3}(?!\p{N})|\p{N}\/\p{N})){0,6}/gu;
-const SHORT_UNIT_PATTERN = /^ [°\p{L}]{1,3}(?![\p{L}\p{M}])/u;
+const SHORT_UNIT_PATTERN = /^ ?[°\p{L}]{1,3}(?![\p{L}\p{M}])/u;
 /** A longer sequence would not fit on a phone. It is a list, and may wrap between its numbers. */
 const MAX_UNBROKEN_LENGTH = 24;
+/** A browser breaks a word at any character if it is wider than its box, and every box fits a word of this length. */
+const MAX_SHORT_WORD_LENGTH = 8;
+const LONG_WORD_PATTERN = new RegExp(`\\S{${MAX_SHORT_WORD_LENGTH + 1}}`);
 
 /** Characters that get an element of their own. */
 interface Span extends TextRange {
@@ -139,7 +142,9 @@ function listUnbrokenRanges(text: string, includesUnits: boolean): TextRange[] {
     return [...sequence.matchAll(isList ? GROUPED_NUMBER_PATTERN : /.+/gs)].flatMap(({ 0: number, index }) => {
       const [start, end] = [offset + index, offset + index + number.length];
       const unit = (includesUnits && SHORT_UNIT_PATTERN.exec(text.slice(end, end + 5))?.[0]) || "";
-      if (!/[\s\p{Pd}/]/u.test(number + unit)) return [];
+      const context = text.slice(Math.max(0, start - MAX_SHORT_WORD_LENGTH), end + MAX_SHORT_WORD_LENGTH);
+      const mayBreakAnywhere = includesUnits && number.length <= MAX_UNBROKEN_LENGTH && LONG_WORD_PATTERN.test(context);
+      if (!/[\s\p{Pd}/]/u.test(number + unit) && !mayBreakAnywhere) return [];
       // In `5 mg - 10 mg - 20 mg`, only the space before each dash can wrap.
       const wrapsAtStart = number.startsWith(" ") && !/\s/.test(text.slice(previousEnd, start));
       previousEnd = end + unit.length;

@@ -14,6 +14,7 @@ export function listLineBreaks(line: string, runs: Run[], isRightToLeft: boolean
   const offsets = runs.flatMap((run) => (run.isAmbiguous ? run.pieces.slice(1).map(({ start }) => start) : []));
   let phrases: TextRange[] = [];
   if (isRightToLeft) {
+    for (const run of runs.filter(({ isAmbiguous }) => isAmbiguous)) offsets.push(...listSignOffsets(line, run));
     const unmarkedPieces = runs.flatMap((run) => (run.isMarked ? [] : run.pieces));
     phrases = unmarkedPieces.filter(({ start, end }) => hasSeveralQuantities(line.slice(start, end)));
   } else if (/\p{N}/u.test(line)) phrases = listRightToLeftPhrases(line);
@@ -28,6 +29,17 @@ export function listLineBreaks(line: string, runs: Run[], isRightToLeft: boolean
   const includeOpener = (offset: number): number =>
     offset - Number(/[\p{Ps}\p{Pi}"]/u.test(line.charAt(offset - 1)) && !pieceEnds.has(offset));
   return [...new Set(offsets.filter((offset) => offset > textStart && offset < line.length).map(includeOpener))];
+}
+
+/**
+ * Returns the offset of each dash or plus that follows a piece of `run` that starts with a digit. At the end of a
+ * right-to-left line, it would be drawn where the sign of that piece is, so it has a line of its own.
+ */
+function listSignOffsets(line: string, { pieces }: Run): number[] {
+  return pieces.slice(0, -1).flatMap(({ start, end }, index) => {
+    const signIndex = line.slice(end, pieces[index + 1]?.start).search(/[\p{Pd}+−]/u);
+    return signIndex >= 0 && /^[.,٫]?\p{N}/u.test(line.slice(start, end)) ? [end + signIndex] : [];
+  });
 }
 
 /** Returns the length of `line` if it has no letter or digit from `offset` on. */
