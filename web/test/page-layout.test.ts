@@ -271,7 +271,10 @@ describe("the layout of a guide", () => {
           );
           for (const separator of lineEnds) {
             const line = otherGlyphs.filter((glyph) => isOnSameLine(glyph, separator));
-            assert.ok(separator.isVisible && line.length > 0 && line.every(({ x }) => x > separator.x), text);
+            // There, a dash or a plus would look like the sign of a number, so it has a line of its own.
+            const isAlone = /[+-]/.test(separator.character) && /^\d/.test(expectedValue);
+            assert.equal(line.length === 0, isAlone, text);
+            assert.ok(separator.isVisible && line.every(({ x }) => x > separator.x), text);
           }
         }
       }
