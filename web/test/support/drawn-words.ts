@@ -40,7 +40,7 @@ const READ_WORDS_SOURCE = `(root) => {
     const [style, styles, cell] = [getStyle(element), ancestors.map(getStyle), element.closest("td, th")];
     const background = styles.map((style) => style.backgroundColor).find((color) => !color.startsWith("rgba"));
     const lines = styles.map((style) => style.textDecorationLine).join();
-    const isPlain = element.closest(".markup:not(.paper)");
+    const isPlain = root.matches(".tpir-record") && !element.closest(".paper");
     return {
       text,
       isVisible: box.width > 0 && style.visibility === "visible" && (!cell || cell.offsetWidth > 0),
