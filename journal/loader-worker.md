@@ -35,3 +35,18 @@ the reader's next request, and a reader who repeats the action in another way wo
 was never hidden from the reader. `acceptsLateResult` was no alternative: it repeats the query if the floor passes a late result.
 
 A late choice of a search's lookups has sent dummy queries, so there is nothing to wait for. That part stays open.
+
+## Cost
+
+`npm run measure` with the profile `slow-4g`, on the MedQuAD guides. The cluster and the browser shared three cores of a busy host. Each cell is the range of the medians
+of three alternating runs of three visits.
+
+| Seconds | 0.4.0 | With the loader worker |
+|---|---|---|
+| A link with an empty cache | 2.16 to 2.23 | 2.20 to 2.26 |
+| A link a day later | 1.18 to 1.32 | 1.37 to 1.41 |
+| A link with everything cached | 1.14 to 1.31 | 1.31 to 1.37 |
+| A search | 0.65 to 0.73 | 0.65 to 0.74 |
+| A tap | 0.27 to 0.29 | 0.27 to 0.30 |
+
+A first visit downloads 455 KB instead of 446 KB. A cached visit loses about 0.15 s, probably because no download hides the start of the worker.

@@ -1,7 +1,12 @@
-// A result that has missed its deadline can be awaited without a second query, and `close` loses no operation.
+// A result that has missed its deadline can be awaited without a second query, and nothing on the wire precedes a deadline
+// on one core.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { createServer } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { type ClientConfig, createClient, loadConfig } from "tpir-client/node";
 import { type LookupResult, RefusalError, type SearchResults } from "../src/types.js";
@@ -9,7 +14,7 @@ import { DecoderService } from "../src/workers/decoder-service.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
 import { sleep } from "../src/workers/timers.js";
 import { initSync } from "../wasm/tpir_wasm.js";
-import { TestCluster } from "./support/cluster.js";
+import { runProgram, TestCluster } from "./support/cluster.js";
 import { KIDNEY_GUIDE } from "./support/records.js";
 import { startWorkerServices } from "./support/worker-services.js";
 
@@ -84,6 +89,38 @@ describe("a late result", () => {
     context.mock.method(Date, "now", () => laterTimeMs);
     releaseDecoder();
     await assert.rejects(waitForRecord(), REFUSAL);
+  });
+
+  const linuxOnly = { skip: process.platform !== "linux" };
+
+  test("or a timely one shows in no ping to a process with one core", linuxOnly, async (context) => {
+    const allowanceMs = 1000;
+    const server = createServer(async (request, response) => {
+      const body = request.method === "POST" ? await buffer(request) : null;
+      const reply = await fetch(config.relay_urls?.[0] + request.url, { method: request.method, body });
+      response.writeHead(reply.status).end(Buffer.from(await reply.arrayBuffer()));
+    });
+    let longestPingMs = 0;
+    server.on("session", (session) => {
+      const sendPing = (): unknown =>
+        session.destroyed ||
+        session.ping((error, durationMs) => {
+          if (!error) longestPingMs = Math.max(longestPingMs, durationMs);
+          setTimeout(sendPing, 20);
+        });
+      session.on("error", () => {}).once("connect", sendPing);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close());
+    const relayUrl = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const program = `import { createClient } from "tpir-client/node";
+      const client = await createClient(${JSON.stringify({ ...config, relay_urls: [relayUrl] })}, { floorStore: null });
+      console.log((await client.get("binary", { decodingAllowanceMs: ${allowanceMs} })).status);`;
+    const core = /Cpus_allowed_list:\s*(\d+)/.exec(await readFile("/proc/self/status", "utf8"))?.[1] ?? "0";
+    const command = ["-c", core, process.execPath, "--input-type=module", "--eval", program];
+    assert.equal((await runProgram("taskset", command)).stdout, "found\n");
+    // The first ping after the start of the decoding is acknowledged at its deadline.
+    assert.ok(longestPingMs > allowanceMs / 2, `${longestPingMs} ms`);
   });
 
   test("of an operation that waits for its clock offset precedes the close", async () => {

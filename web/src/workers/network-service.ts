@@ -11,7 +11,7 @@ import type {
   RootRecord,
   SearchFilter,
 } from "../types.js";
-import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
+import { type BlockThread, DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderHandlers } from "./decoder-service.js";
 import { DeferredCodeLoader } from "./deferred-code.js";
 import { measureAllowanceMs } from "./device-allowance.js";
@@ -50,6 +50,8 @@ export interface Platform {
   createFloorStore(config: ClientConfig): FloorStore | null;
   /** Absent in a browser, which also delays timers to save power. */
   stallMonitor?: StallMonitor;
+  /** Present if the decoder shares this thread's core, so that its work would show in the time of any reply to a server. */
+  blockThread?: BlockThread | undefined;
 }
 
 export interface ClientSettings {
@@ -85,7 +87,7 @@ export class NetworkService {
   readonly #application: RpcChannel<ApplicationService>;
   readonly #decoder: RpcChannel<DecoderHandlers>;
   readonly #drivers = new Map<number, LookupDriver>();
-  readonly #decoderQueue = new DecoderQueue();
+  readonly #decoderQueue: DecoderQueue;
   readonly #lateResults = new LateResults();
   readonly #settings = new WeakMap<LookupDriver, ClientSettings>();
   readonly #wasmExports: object;
@@ -94,10 +96,12 @@ export class NetworkService {
   #lastJobId = 0;
   /** The lookups and searches of all clients so far. */
   #startCount = 0;
+  #runningCount = 0;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort, wasmExports: object = {}) {
     this.#wasmExports = wasmExports;
     this.#platform = platform;
+    this.#decoderQueue = new DecoderQueue(platform.blockThread);
     this.#application = new RpcChannel(applicationPort, this);
     this.#decoder = new RpcChannel(decoderPort);
   }
@@ -280,7 +284,10 @@ export class NetworkService {
     const reportBytes = this.#createProgressReporter(settings);
     this.#startCount++;
     const driver = this.#getDriver(clientId);
-    const operation = driver.runOperation({ ...steps, acceptsLateResult, reportBytes });
+    this.#runningCount++;
+    const operation = driver
+      .runOperation({ ...steps, acceptsLateResult, reportBytes })
+      .finally(() => this.#runningCount--);
     const { isLate, output, ...state } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
     if (!isLate || acceptsLateResult) return output;
     this.#lateResults.addJob(settings.operationId, output, () => driver.isResultCurrent(state));
@@ -299,7 +306,7 @@ export class NetworkService {
     const deviceAllowanceMs =
       driver && this.#settings.get(driver)?.hasDeviceAllowance ? measureAllowanceMs(allowanceFactor) : 0;
     const allowanceMs = stallAllowanceMs + deviceAllowanceMs + (settings.decodingAllowanceMs ?? 0);
-    return this.#decoderQueue.runJob({ ...job, allowanceMs });
+    return this.#decoderQueue.runJob({ ...job, allowanceMs, isConcurrent: this.#runningCount > 1 });
   }
 
   #createProgressReporter({ operationId, reportsProgress }: OperationSettings): (byteCount: number) => void {

@@ -25,6 +25,7 @@ function readThreadCpuMs(): number {
 export class StallMonitor {
   #stalls: { endMs: number; durationMs: number }[] = [];
   #taskCount = 0;
+  #sampledAtMs = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
 
   readonly #readCpuMs: () => number;
@@ -35,12 +36,13 @@ export class StallMonitor {
 
   async sampleDuring<T>(task: Promise<T>): Promise<T> {
     if (this.#taskCount++ === 0) {
-      let [sampledAtMs, sampledCpuMs] = [performance.now(), this.#readCpuMs()];
+      let sampledCpuMs = this.#readCpuMs();
+      this.#sampledAtMs = performance.now();
       this.#timer = setInterval(() => {
         const [endMs, cpuMs] = [performance.now(), this.#readCpuMs()];
         // A timer is also late while this thread works.
-        const durationMs = endMs - sampledAtMs - SAMPLE_INTERVAL_MS - (cpuMs - sampledCpuMs);
-        [sampledAtMs, sampledCpuMs] = [endMs, cpuMs];
+        const durationMs = endMs - this.#sampledAtMs - SAMPLE_INTERVAL_MS - (cpuMs - sampledCpuMs);
+        [this.#sampledAtMs, sampledCpuMs] = [endMs, cpuMs];
         if (durationMs >= MIN_STALL_MS) this.#stalls = [...this.#listRecentStalls(), { endMs, durationMs }];
       }, SAMPLE_INTERVAL_MS);
     }
@@ -49,6 +51,11 @@ export class StallMonitor {
     } finally {
       if (--this.#taskCount === 0) clearInterval(this.#timer);
     }
+  }
+
+  /** Excludes from the current sample a time for which this thread has chosen to wait. */
+  excludeTime(durationMs: number): void {
+    this.#sampledAtMs += durationMs;
   }
 
   /** Returns the time for which the process may be suspended while it runs for `runMs`. One stall predicts no other. */
