@@ -144,3 +144,15 @@ fn early_masks_are_cancelled_once_a_search_has_left_their_relay() {
     client.run_search(&format_title(7)).unwrap();
     assert!(!exchange.is_permitted());
 }
+
+/// Asserts a known issue: a balancer that ignores open requests may send a repeated query to its paused relay again.
+#[test]
+fn queries_that_are_lost_twice_behind_a_balancer_still_take_five_seconds() {
+    let mut query_count = 0;
+    let mut client = TestClient::with_relays(&Model::new(), (1, true), |request, response| {
+        query_count += u32::from(request.body.is_some());
+        if request.body.is_some() && query_count % 2 == 0 { Response::SILENCE } else { response }
+    });
+    let results = client.run_concurrent_lookups(60, SECOND / 10);
+    assert!(results.into_iter().map(Result::unwrap).max().unwrap() > SECOND * 5);
+}
