@@ -199,7 +199,7 @@ impl RelayedFetch {
         let RelayProgress { started_at, unusable_view, wait, .. } = &mut self.progress;
         *started_at += delay;
         self.round_started_at.iter_mut().for_each(|time| *time += delay);
-        unusable_view.iter_mut().for_each(|(since, _)| *since += delay);
+        unusable_view.iter_mut().for_each(|(since, due_at)| (*since, *due_at) = (*since + delay, *due_at + delay));
         wait.iter_mut().for_each(|wait| wait.postpone_timers(delay));
     }
 
