@@ -47,3 +47,9 @@ availability, so its refusal stays final. The scenario `relay-refusals`, in whic
 - A query that ran into its driver's timeout of 10 s looked like a closed connection, and got the free retry. It now counts as lost.
 - Without any probes after a refusal, seven paused relays beside a refusing one cost 20 s. Probes resume once one has failed by its silence.
 - A client that lacked CPU time probed other relays needlessly. The lateness of its polls now counts as round trip.
+
+## Size
+
+The new rules add 5.6 KB to the package's module with gzip, and 3.5 KB to the page's lookup module with Brotli. The package was within 2 KB of its
+limit of 350 KB, which is now 360 KB. `opt-level = "z"` for nine further crates saved nothing. The formatting of floats, which only serde's
+error messages use, takes 14 KB before compression, and cannot be removed without falsifying those messages.

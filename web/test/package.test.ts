@@ -109,7 +109,7 @@ describe("the installed package", () => {
     assert.equal(await readPageOutput(context, server.resolvedUrls?.local[0]), KIDNEY_GUIDE.value);
   });
 
-  test("runs in Vite's production build, of at most 350 KB compressed", async (context) => {
+  test("runs in Vite's production build, of at most 360 KB compressed", async (context) => {
     // The command has its own process, because the development server has set NODE_ENV in this one.
     const { NODE_ENV, ...env } = process.env;
     await runProgram(resolve("node_modules/.bin/vite"), ["build"], { cwd: applicationDirectory, env });
@@ -118,7 +118,7 @@ describe("the installed package", () => {
       (await readdir(assetDirectory)).map((name) => readFile(join(assetDirectory, name))),
     );
     const byteCount = gzipSync(Buffer.concat(assets), { level: 9 }).length;
-    assert.ok(byteCount <= 350_000, `${byteCount} bytes`);
+    assert.ok(byteCount <= 360_000, `${byteCount} bytes`);
     const server = await vite.preview(viteOptions);
     context.after(() => server.close());
     assert.equal(await readPageOutput(context, server.resolvedUrls?.local[0]), KIDNEY_GUIDE.value);
