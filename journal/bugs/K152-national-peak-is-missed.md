@@ -1,0 +1,8 @@
+# K152: the national peak is missed
+
+Found by the run on separate hosts of release 0.4.0, and entered after a model's audit noticed that no known issue said so.
+
+At 15,000 lookups a second for ten minutes, 1.6% were refused and the median took 330 ms. Each operator was at about 95% of its capacity, and the control without a scan also missed 250 ms. A review attributes about half
+of the refusals to the split of credit among 36 relays and to retries that became full queries. That is calculated, not measured. [The run](../multi-host-run.md) has the figures.
+
+It is open. The scenario `steady` of `scripts/multi-host` shows it.
