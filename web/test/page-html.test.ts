@@ -120,6 +120,22 @@ describe("an HTML record", () => {
       }
     });
 
+    test("cuts no number at the edge of the screen", async () => {
+      for (const value of [
+        "<h1>10 000 - 20 000 IU</h1>",
+        '<p style="margin-left:2in;font-size:18pt">Give <b>100</b> 000 - 200 000 IU',
+        '<p dir=rtl style="font-size:30pt">جرعة 100 000-200 000 IU',
+      ]) {
+        const glyphs = await getTab().drawGlyphs({ value, format: "html" }, 320);
+        assert.ok(
+          glyphs.every((glyph) => glyph.isVisible),
+          value,
+        );
+      }
+      const value = `<table align=right><tr>${"<td>1000mg".repeat(9)}</table>`;
+      assert.ok((await getTab().drawGlyphs({ value, format: "html" }))[0]?.isVisible);
+    });
+
     test("keeps a heading that repeats the title after other text", async () => {
       await getTab().drawRecord({
         value: "<p>Children need less.<h2>Children</h2>",

@@ -38,6 +38,8 @@ const RECORDS = {
     (tag) => `<${tag}><li>p100</li><${tag}><li>p101</li></${tag.slice(0, 2)}><li>p102</li></${tag.slice(0, 2)}>`,
   ),
   styles: [
+    '<pre style="background:#222"><code style="color:#eee">w100</code></pre>',
+    '<p style="background:#0b6660"><a href=other>w100</a>',
     '<table><tr><td rowspan=2>c100<td style="border-bottom:1px solid black">c101<tr><td>c102</table>',
     '<p>p100<p style="text-indent:.5in">p101<p>p102',
     '<p><a name=_Hlk1><span style="color:red">w100</span></a> <a name=_Hlk2>w101</a>',
@@ -45,6 +47,7 @@ const RECORDS = {
     "<p>w100 <font size=1>w101</font> <big>w102</big>",
   ],
   hiddenContent: [
+    '<table><tr><td rowspan=2>c100<td>c101<tr style="visibility:hidden"><td>c102<tr><td>c103<td>c104</table>',
     "<h3>w100</h3><div hidden><p>w101</div><h3>w102</h3>",
     '<ul style="list-style:none"><li><svg aria-hidden="true" width=9 height=9><path d="M0 0l9 9"/></svg> w100</ul>',
     '<table><col><col style="visibility:collapse"><tr><td rowspan=2>c100<td>c101<td>c102<tr><td>c103<td>c104</table>',

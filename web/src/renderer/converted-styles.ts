@@ -207,6 +207,7 @@ function convertText(node: Text, parent: HTMLElement, style: InheritedStyle): vo
       const wrapper = parent.insertBefore(ownerDocument.createElement("span"), node);
       wrapper.append(node);
       if (isFaint) addDeclaration(wrapper, "color", formatColor(selectReadableColor(style.background)));
+      if (isFaint) addDeclaration(wrapper, "background-color", formatColor(style.background));
       if (style.fontSize < MIN_FONT_SIZE_PX) addDeclaration(wrapper, "font-size", formatLength(INITIAL_BOX.fontSize));
     }
     if (style.symbolFont) node.data = convertSymbols(node.data, style.symbolFont);

@@ -23,9 +23,13 @@ function replaceHiddenElement(element: Element): void {
   const notices = createNotices(element);
   const hasBox = style.declaration.display !== "none";
   if (!hasBox) for (const notice of notices) boxlessNotices.add(notice);
-  const isCell = element.matches("td, th");
-  if (isCell && hasBox) element.replaceChildren(...notices);
-  else if (isCell || element.matches("tr, thead, tbody, tfoot")) {
+  const isTablePart = element.matches("thead, tbody, tfoot, tr, td, th");
+  if (isTablePart && hasBox) {
+    // The cells stay, because a cell that spans rows counts their row.
+    for (const cell of element.matches("td, th") ? [element] : element.querySelectorAll("td, th")) {
+      cell.replaceChildren(...createNotices(cell));
+    }
+  } else if (isTablePart) {
     const table = element.closest("table");
     if (!table?.nextElementSibling?.matches("bdi.omitted")) table?.after(...notices);
     for (const part of [element, ...element.querySelectorAll("tr")]) part.setAttribute("hidden", "");

@@ -80,7 +80,7 @@ export function renderHtml(html: string, format: MarkupFormat, messages: Rendere
   }
   arrangeSpacedColumns(container, format, body.matches(".doc-content"));
   for (const block of container.querySelectorAll("pre")) {
-    const hasOnlyText = !block.querySelector(':not(code), [data-unstyled]:not([data-unstyled=""])');
+    const hasOnlyText = !block.querySelector(':not(code), [style], [data-unstyled]:not([data-unstyled=""])');
     const content = hasOnlyText
       ? renderText(block.textContent ?? "", !block.hasAttribute("data-wraps"))
       : createElement("div", { className: "columns" }, [createElement("pre", {}, [...block.childNodes])]);

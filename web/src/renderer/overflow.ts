@@ -3,11 +3,13 @@
 // `1000 mg` reads as `100`.
 
 import { createElement } from "./elements.js";
+import { INLINE_SELECTOR } from "./inline-text.js";
 import type { RendererMessages } from "./options.js";
 import { selectTableLayouts } from "./paired-lines.js";
 
 /** The least size of a font, as a fraction of its normal one. */
 const MIN_FONT_SCALE = 0.75;
+const MIN_NUMBER_SCALE = 0.3;
 /** Text that its author has made this small does not shrink further. */
 const MIN_FONT_SIZE_PX = 11;
 /** The first column of a scrolling table stays in view if it takes at most this fraction of the width. */
@@ -51,11 +53,13 @@ export function fitContent(root: HTMLElement, messages: RendererMessages, onFit:
     return region;
   });
   const blocks = [...regions, ...root.querySelectorAll<HTMLElement>(".columns")];
-  if (blocks.length === 0) return;
+  const numbers = [...root.querySelectorAll<HTMLElement>(".tpir-unbroken:not(.table *, .row *, pre *)")];
+  if (blocks.length + numbers.length === 0) return;
   for (const block of blocks) block.addEventListener("scroll", () => markClippedCells([block]));
   // Each step reads all widths before it changes any, so that the browser computes the layout once.
   const fitBlocks = (): void => {
     for (const notice of root.querySelectorAll(".scroll-notice")) notice.remove();
+    shrinkWideNumbers(root, numbers);
     for (const block of blocks) {
       block.removeAttribute("tabindex");
       block.classList.remove("sticky");
@@ -102,6 +106,26 @@ export function fitContent(root: HTMLElement, messages: RendererMessages, onFit:
     fittedSections = describeSections();
   };
   root.addEventListener("toggle", fitToggledSections, { capture: true });
+}
+
+/** A number does not wrap, so a large font or a deep indentation could put its end outside the screen. */
+function shrinkWideNumbers(root: HTMLElement, numbers: HTMLElement[]): void {
+  for (const number of numbers) number.style.removeProperty("font-size");
+  const rootBox = root.getBoundingClientRect();
+  const blocks = numbers.map((number) => number.closest(`:not(${INLINE_SELECTOR})`) ?? number);
+  // Inline elements can divide a number, so all numbers of a block shrink together.
+  const scales = new Map<Element | undefined, number>();
+  for (const [index, number] of numbers.entries()) {
+    const [box, blockBox] = [number.getBoundingClientRect(), (blocks[index] ?? number).getBoundingClientRect()];
+    const overflow = Math.max(box.right - blockBox.right, blockBox.left - box.left);
+    // A hanging indentation also puts text outside its block.
+    if (overflow <= EDGE_TOLERANCE_PX || (box.left >= rootBox.left && box.right <= rootBox.right)) continue;
+    const scale = (0.9 * blockBox.width) / (blockBox.width + overflow);
+    scales.set(blocks[index], Math.min(Math.max(scale, MIN_NUMBER_SCALE), scales.get(blocks[index]) ?? 1));
+  }
+  for (const [index, number] of numbers.entries()) {
+    if (scales.has(blocks[index])) number.style.fontSize = `${scales.get(blocks[index])}em`;
+  }
 }
 
 /** Returns whether the first cell of each row is in the first column, and every other cell fits beside that. */
