@@ -1,5 +1,6 @@
 // The public client: validates calls and forwards them to the network worker.
 
+import { rejectUnknownFields } from "./config-fields.js";
 import type {
   ClientConfig,
   ClientOptions,
@@ -69,6 +70,7 @@ export class Client {
       try {
         // A replacement uses this configuration, even if the application has changed its object since.
         config = structuredClone(config);
+        rejectUnknownFields(config);
         const previousState = { floor: state.floor, rootRecords: state.rootRecords };
         const exchangesReservations = floorStore?.exchangeReservations !== undefined;
         const settings = {

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
+import { stringify } from "smol-toml";
 import {
   type Client,
   type ClientConfig,
@@ -89,6 +91,18 @@ describe("the Node.js client", () => {
     const operators = config.operators.map((operator) => ({ ...operator, endpoints }));
     const client = await openClient(context, {}, { ...config, operators });
     await assert.rejects(client.get("binary"), { code: "unavailable" });
+  });
+
+  test("rejects a misspelled or misplaced setting", async () => {
+    const [path, text] = [join(cluster.temporaryDirectory, "edited-client.toml"), stringify(config)];
+    for (const [configText, expectedMessage] of [
+      [`${text}\ndirect_fallback = false\n`, /unknown field `direct_fallback` in \[\[operators]]/],
+      [`${text}\nfloor_file = "floor"\n`, /unknown field `floor_file` in \[\[operators]]/],
+      [`direct-fallback = false\n${text}`, /invalid client configuration: unknown field `direct-fallback`, expected/],
+    ] as const) {
+      await writeFile(path, configText);
+      await assert.rejects(async () => (await createClient(await loadConfig(path))).close(), expectedMessage);
+    }
   });
 
   test("rejects invalid arguments", async (context) => {
