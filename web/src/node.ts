@@ -1,13 +1,13 @@
 // The entry point for Node.js. It reads no file of the package, so it also runs inside an application's bundle.
 
 import { readFile } from "node:fs/promises";
-import { dirname, resolve } from "node:path";
+import { basename, dirname, join, resolve } from "node:path";
 import { type Transferable, Worker } from "node:worker_threads";
 import { parse } from "smol-toml";
 import MODULE_BASE64 from "../generated/module-base64.js";
 import WORKER_SOURCE from "../generated/node-worker-source.js";
 import { Client } from "./client.js";
-import { DirectoryFloorStore } from "./floor/directory-store.js";
+import { DirectoryFloorStore, resolveLinks } from "./floor/directory-store.js";
 import type { ClientConfig, ClientOptions } from "./types.js";
 import { createWorkerPairCache } from "./worker-pair.js";
 
@@ -40,8 +40,9 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
  * or in memory if `config` has no `floor_file`.
  */
 export async function createClient(config: ClientConfig, options: ClientOptions = {}): Promise<Client> {
-  // The process may change its working directory later.
-  const floorFile = typeof config?.floor_file === "string" && config.floor_file && resolve(config.floor_file);
+  // The working directory, or a link to the floor's directory, may change before a worker opens the store.
+  const path = typeof config?.floor_file === "string" && config.floor_file && resolve(config.floor_file);
+  const floorFile = path && join(resolveLinks(dirname(path)), basename(path));
   return Client.open(
     () => getWorkerPair(compileModule),
     floorFile ? { ...config, floor_file: floorFile } : config,

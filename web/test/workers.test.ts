@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdir, readFile, symlink } from "node:fs/promises";
+import { mkdir, readFile, rm, symlink } from "node:fs/promises";
 import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
@@ -127,6 +127,22 @@ describe("the Node.js client's workers", () => {
     await upgradedClient.prepare();
     await upgradedClient.close();
     assert.equal(await targetStore.raiseVersion(0n), version + 100n);
+  });
+
+  test("keep the floor in place when a link to its directory changes", async (context) => {
+    const getPath = (name: string) => join(cluster.temporaryDirectory, name);
+    await Promise.all(["first", "second"].map((name) => mkdir(getPath(name))));
+    await symlink("first", getPath("current"));
+    const client = await createClient({ ...config, floor_file: getPath("current/state/floor") });
+    context.after(() => client.close());
+    const store = new DirectoryFloorStore(getPath("current/store"), config.table_id);
+    await rm(getPath("current"));
+    await symlink("second", getPath("current"));
+    const { version } = await client.get("binary", ACCEPTS_LATE_RESULT);
+    await store.raiseVersion(version);
+    for (const name of ["first/state/floor.d", "first/store"]) {
+      assert.equal(await new DirectoryFloorStore(getPath(name), config.table_id).raiseVersion(0n), version, name);
+    }
   });
 
   test("keep a relative floor path where it was at creation", async (context) => {

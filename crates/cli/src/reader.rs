@@ -6,13 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::time::{Instant, timeout_at};
 use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions, OUTDATED_CONFIG_MESSAGE, Refusal};
 
 use crate::exit_code;
 use crate::runtime::block_on_threads;
-
-const CLOSE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct ReaderArguments {
@@ -28,10 +25,11 @@ pub struct ReaderArguments {
     is_direct: bool,
 }
 
-/// Runs `request` on a new client, lets outstanding requests finish, closes the connections and passes the output to `report_output`.
+/// Runs `request` on a new client, closes the connections and passes the output to `report_output`.
 ///
-/// `request` only fetches rows. Parsing, ranking and printing take a time that depends on the key. Even on another thread
-/// they could delay a close by taking its core, so they start only when nothing is left to send.
+/// `request` only fetches rows, as [`Client::fetch_row_before_close`] does. No wait may follow it, since another process
+/// could return a higher version meanwhile. Parsing, ranking and printing take a time that depends on the key. Even on
+/// another thread they could delay a close by taking its core, so they start only when nothing is left to send.
 pub fn run_reader<T>(
     arguments: &ReaderArguments,
     request: impl AsyncFnOnce(&Client) -> T,
@@ -44,13 +42,7 @@ pub fn run_reader<T>(
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };
     let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
     let (output, is_config_outdated) = block_on_threads(1, async move {
-        let started_at = Instant::now();
         let output = request(&client).await;
-        // Closing cancels the outstanding requests. If some never finish, close a whole number of intervals from the start,
-        // so that the time of cancellation does not show when the result verified.
-        let close_deadline =
-            started_at + CLOSE_INTERVAL * (started_at.elapsed().div_duration_f64(CLOSE_INTERVAL) as u32 + 1);
-        _ = timeout_at(close_deadline, client.wait_until_idle()).await;
         Ok((output, client.is_config_outdated()))
     })?;
     let exit_code = report_output(output)?;

@@ -1,9 +1,9 @@
 // The Node.js floor.
 
 import { createHash, randomUUID } from "node:crypto";
-import { existsSync, lstatSync, readdirSync, readFileSync, readlinkSync, realpathSync } from "node:fs";
+import { existsSync, lstatSync, readdirSync, readFileSync, readlinkSync } from "node:fs";
 import { mkdir, open, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
-import { dirname, join, resolve } from "node:path";
+import { dirname, join, parse, resolve, sep } from "node:path";
 import type { FloorStore, RootRecord } from "../types.js";
 import { MAX_EXPORT_AGE_MS } from "./reservations.js";
 import { UpdateQueue } from "./update-queue.js";
@@ -31,7 +31,7 @@ export class DirectoryFloorStore implements FloorStore {
   readonly #updates = new UpdateQueue((version) => this.#storeVersion(version));
 
   constructor(directory: string, tableId: string) {
-    this.#directory = resolve(directory);
+    this.#directory = resolveLinks(directory);
     this.#tableId = tableId.toLowerCase();
   }
 
@@ -147,9 +147,9 @@ export function openFloorStore(floorFile: string, tableId: string, reads: Asynch
   const target = resolveLinks(floorFile);
   const store = new DirectoryFloorStore(`${target}.d`, tableId);
   // Release 0.3.0 has stored a floor beside the link.
-  const hasLinkStore = target !== floorFile && existsSync(`${floorFile}.d`);
+  const hasLinkStore = isSymbolicLink(floorFile) && existsSync(`${floorFile}.d`);
   const linkStore = hasLinkStore ? new DirectoryFloorStore(`${floorFile}.d`, tableId) : undefined;
-  const directories = (hasLinkStore ? [floorFile, target] : [target]).map((path) => resolve(`${path}.d`));
+  const directories = (hasLinkStore ? [floorFile, target] : [target]).map((path) => resolveLinks(`${path}.d`));
   return {
     raiseVersion: async (version) => store.raiseVersion(linkStore ? await linkStore.raiseVersion(version) : version),
     exchangeReservations: (name, bytes) => store.exchangeReservations(name, bytes),
@@ -159,14 +159,24 @@ export function openFloorStore(floorFile: string, tableId: string, reads: Asynch
   };
 }
 
-/** The target need not exist. */
-function resolveLinks(path: string): string {
-  let target = path;
-  for (let linkCount = 0; linkCount < MAX_LINK_COUNT; linkCount++) {
-    if (!isSymbolicLink(target)) return target;
-    target = resolve(realpathSync(dirname(target)), readlinkSync(target));
+/** Returns the absolute path without a symbolic link in any component. Neither the target nor its directory needs to exist. */
+export function resolveLinks(path: string): string {
+  let resolvedPath = parse(resolve(path)).root;
+  const pendingNames = resolve(path).slice(resolvedPath.length).split(sep);
+  let linkCount = 0;
+  for (let name = pendingNames.shift(); name !== undefined; name = pendingNames.shift()) {
+    const entryPath = join(resolvedPath, name);
+    if (!isSymbolicLink(entryPath)) {
+      resolvedPath = entryPath;
+      continue;
+    }
+    if (++linkCount > MAX_LINK_COUNT) throw new Error(`${path} has too many levels of symbolic links`);
+    const target = readlinkSync(entryPath);
+    const { root } = parse(target);
+    resolvedPath = resolve(resolvedPath, root);
+    pendingNames.unshift(...target.slice(root.length).split(sep));
   }
-  throw new Error(`${path} has too many levels of symbolic links`);
+  return resolvedPath;
 }
 
 function isSymbolicLink(path: string): boolean {

@@ -29,7 +29,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     run_reader(
         &arguments.reader,
-        async |client| client.fetch_row(&arguments.key, arguments.min_version).await,
+        async |client| client.fetch_row_before_close(&arguments.key, arguments.min_version).await,
         |row| {
             let result = row.and_then(FetchedRow::find_record);
             let code = match &result {

@@ -50,7 +50,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Ok(code)
     };
     let term = arguments.words.join(" ");
-    run_reader(&arguments.reader, async |client| client.fetch_search(&term).await, report_output)
+    run_reader(&arguments.reader, async |client| client.fetch_search_before_close(&term).await, report_output)
 }
 
 fn print_lines(results: &SearchResults) -> io::Result<()> {

@@ -1,11 +1,13 @@
 use std::fs;
 use std::io::Read;
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
+use tpir_client::ClientConfig;
 use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
@@ -90,6 +92,22 @@ fn get_closes_its_connections_while_its_output_is_blocked() {
     wait_until("the connections close", || !has_tcp_socket(child.0.id()));
     assert_eq!(stdout.read_to_end(&mut Vec::new()).unwrap(), VALUE_BYTES - 1);
     assert!(child.0.wait().unwrap().success());
+}
+
+/// The floor's writer may have been killed before its fsync of the directory. A power loss would then lower the floor.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "uses LD_PRELOAD")]
+fn get_prints_nothing_before_it_has_synced_the_directory_of_a_stored_floor() {
+    const SYNC_DELAY: Duration = Duration::from_secs(2);
+    let fixture = Fixture::with_synthetic_cluster("");
+    let config = ClientConfig { floor_file: Some("floors/floor.toml".into()), ..fixture.load_client_config() };
+    fixture.write_file("reader.toml", toml::to_string(&config).unwrap());
+    fixture.run_command("get key-0 --config reader.toml");
+    let mut command = fixture.create_command("get key-0 --config reader.toml");
+    command.env("LD_PRELOAD", fixture.compile_library("delay_io.c")).env("TPIR_SLOW_FILE", "/floors");
+    let started_at = Instant::now();
+    assert!(command.env("TPIR_DELAY_MS", SYNC_DELAY.as_millis().to_string()).output().unwrap().status.success());
+    assert!(started_at.elapsed() >= SYNC_DELAY);
 }
 
 fn has_tcp_socket(pid: u32) -> bool {

@@ -1,5 +1,6 @@
 //! The asynchronous client.
 
+use std::future::ready;
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
@@ -198,19 +199,26 @@ impl Client {
 
     /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
     pub async fn fetch_row(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<FetchedRow, Refusal> {
-        self.run_lookup(&mut self.get_state().reader.start_lookup(key.as_ref(), min_version, None, self.get_time()))
-            .await
+        self.run_lookup(key.as_ref(), min_version, || ready(())).await
     }
 
     pub(super) fn get_time(&self) -> Duration {
         self.clock_origin.elapsed()
     }
 
-    async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
+    /// Awaits `delay_row` between the verification of a row and the last check of the floor.
+    pub(super) async fn run_lookup<F: Future<Output = ()>>(
+        &self,
+        key: &[u8],
+        min_version: u64,
+        delay_row: impl Fn() -> F,
+    ) -> Result<FetchedRow, Refusal> {
+        let planner = &mut self.get_state().reader.start_lookup(key, min_version, None, self.get_time());
         self.import_root_records().await?;
         let mut last_row = None;
         while let PlannerStep::FindRecord(row) = self.run_planner(planner).await? {
             last_row = Some(row);
+            delay_row().await;
         }
         Ok(last_row.expect("a lookup returns only after a row has verified"))
     }

@@ -15,15 +15,13 @@ use super::file_lock::{FileLock, install_fork_handlers};
 use super::storage_queue::CoalescingQueue;
 
 const FORMAT_VERSION: u32 = 1;
-/// The limit of Linux.
-const MAX_LINK_COUNT: usize = 40;
 /// A caller that resumes later than this after the file was read reads it again, since another process may have raised it.
 const MAX_READING_AGE: Duration = Duration::from_millis(5);
 const MAX_READING_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub(super) struct FloorFile {
-    /// Absolute, and not a symbolic link.
+    /// Absolute, and without a symbolic link in any component.
     path: Arc<Path>,
     table_id: TableId,
     /// The highest version that this client has seen under the lock, and thus knows to be durable.
@@ -130,6 +128,9 @@ impl FloorFile {
         let stored_version = self.read_version()?;
         if version > stored_version {
             self.replace_content(version).map_err(|error| self.format_error(error))?;
+        } else {
+            // The writer of `stored_version` may have been killed between its rename and its fsync of the directory.
+            self.path.parent().map_or(Ok(()), tpir_files::sync_directory).map_err(|error| self.format_error(error))?;
         }
         self.durable_version.fetch_max(version.max(stored_version), Ordering::Relaxed);
         Ok(version.max(stored_version))
@@ -137,7 +138,7 @@ impl FloorFile {
 
     /// The lock is on a separate file, because replacing the floor file changes its inode.
     fn acquire_file_lock(&self) -> io::Result<FileLock> {
-        self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        self.path.parent().map_or(Ok(()), create_durable_directory)?;
         FileLock::acquire(&self.path.with_added_extension("lock"))
     }
 
@@ -155,15 +156,27 @@ impl FloorFile {
     }
 }
 
+/// Creates `directory` and its missing ancestors, and makes each new entry durable.
+fn create_durable_directory(directory: &Path) -> io::Result<()> {
+    let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(directory)?;
+    directory.ancestors().skip(1).take(missing_count).try_for_each(tpir_files::sync_directory)
+}
+
 /// Returns the absolute path of the file that `path` names. Neither that file nor its directory needs to exist.
 fn resolve_links(path: &Path) -> io::Result<PathBuf> {
-    let mut path = std::path::absolute(path)?;
-    for _ in 0..MAX_LINK_COUNT {
-        let Ok(target) = fs::read_link(&path) else { return Ok(path) };
-        path.pop();
-        path.push(target);
+    let path = std::path::absolute(path)?;
+    // A cycle of links is another error, which ends the recursion.
+    let error = match fs::canonicalize(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => error,
+        result => return result,
+    };
+    let (Some(directory), Some(name)) = (path.parent(), path.file_name()) else { return Err(error) };
+    let directory = resolve_links(directory)?;
+    match fs::read_link(directory.join(name)) {
+        Ok(target) => resolve_links(&directory.join(target)),
+        Err(_) => Ok(directory.join(name)),
     }
-    Err(io::Error::other("too many levels of symbolic links"))
 }
 
 #[cfg(test)]
@@ -174,6 +187,33 @@ mod tests {
     fn relative_path_is_resolved_against_the_working_directory_at_creation() {
         let file = FloorFile::new("floor.toml".into(), TableId([1; 16])).unwrap();
         assert_eq!(file.get_path(), std::env::current_dir().unwrap().join("floor.toml"));
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn floor_stays_in_place_when_a_link_to_its_directory_changes() {
+        for (target_name, floor_name) in [("first", "floor"), ("first", "state/floor"), ("absent", "floor")] {
+            let directory = tempfile::tempdir().unwrap();
+            let [link, first, second] = ["current", "first", "second"].map(|name| directory.path().join(name));
+            [first, second].iter().try_for_each(fs::create_dir).unwrap();
+            std::os::unix::fs::symlink(target_name, &link).unwrap();
+            let file = FloorFile::new(link.join(floor_name), TableId([1; 16])).unwrap();
+            fs::remove_file(&link).unwrap();
+            std::os::unix::fs::symlink("second", &link).unwrap();
+            file.raise_version_blocking(5).unwrap();
+            let other_file = FloorFile::new(directory.path().join(target_name).join(floor_name), TableId([1; 16]));
+            assert_eq!(other_file.unwrap().read_version(), Ok(5), "{target_name}/{floor_name}");
+        }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn cycle_of_links_is_an_error() {
+        for target in ["link", "link/floor", "absent/../link"] {
+            let directory = tempfile::tempdir().unwrap();
+            std::os::unix::fs::symlink(target, directory.path().join("link")).unwrap();
+            assert!(FloorFile::new(directory.path().join("link"), TableId([1; 16])).is_err(), "{target}");
+        }
     }
 
     /// The child of a `fork` holds such a copy of every descriptor.

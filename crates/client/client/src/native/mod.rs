@@ -1,6 +1,7 @@
 //! The tokio driver of [`crate::sans_io`].
 
 mod client;
+mod closing;
 mod decoder;
 mod exchange;
 mod factory;

@@ -84,7 +84,7 @@ impl Client {
     }
 
     /// Returns the output of `process_rows` for the rows that the floor has not overtaken.
-    async fn run_search<F: Future>(
+    pub(super) async fn run_search<F: Future>(
         &self,
         term: &str,
         process_rows: impl Fn(FetchedSearch, Option<OwnedSemaphorePermit>) -> F,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tpir_client::{Client, ClientOptions};
 use tpir_table::{INDEX_KEY_PREFIX, MatrixId};
 
@@ -52,6 +52,42 @@ async fn lookup_that_another_process_overtakes_while_its_row_is_parsed_is_repeat
     sleep(Duration::from_secs(4)).await;
     let later_version = other_client.get("key-1").await.unwrap().version();
     assert!(suspended_lookup.await.unwrap().version() >= later_version);
+}
+
+/// The first request gets no reply, so an operation waits for it until the end of a 250 ms interval.
+fn create_transport_with_outstanding_request() -> Arc<SimulatedTransport> {
+    let mut is_first = true;
+    SimulatedTransport::new(
+        move |request| if std::mem::take(&mut is_first) { Response::SILENCE } else { respond_honestly(request) },
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_that_another_process_overtakes_during_the_wait_before_a_close_is_fetched_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let [client, other_client] =
+        [create_transport_with_outstanding_request(), SimulatedTransport::new(respond_honestly)]
+            .map(|transport| transport.create_client(create_options(directory.path().join("floor"))));
+    let mut suspended_lookup = Box::pin(client.fetch_row_before_close("key-1", 0));
+    assert!(timeout(Duration::from_millis(248), &mut suspended_lookup).await.is_err());
+    sleep(Duration::from_secs(4)).await;
+    let later_version = other_client.get("key-1").await.unwrap().version();
+    assert!(suspended_lookup.await.unwrap().find_record().unwrap().version() >= later_version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_before_a_close_ends_with_an_interval_and_checks_the_floor_last() {
+    let transport = create_transport_with_outstanding_request();
+    let (client, term) = (transport.create_client(ClientOptions::default()), format_title(0));
+    let mut search = Box::pin(client.fetch_search_before_close(&term));
+    let result = loop {
+        assert_eq!(client.get_floor(), 0);
+        if let Ok(result) = timeout(Duration::from_millis(1), &mut search).await {
+            break result;
+        }
+    };
+    assert!(result.is_ok() && client.get_floor() > 0);
+    assert_eq!(transport.get_age().as_millis() % 250, 0);
 }
 
 #[tokio::test(start_paused = true)]
