@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -105,14 +105,26 @@ impl Row<'_> {
         Ok(false)
     }
 
-    /// Reverses the escaping of [`super::TableFileWriter`].
+    /// Reverses the escaping of [`super::TableFileWriter`]. A name without a column is an error if a cell could be the
+    /// one that it means. Otherwise that column has been deleted.
     fn remove_escapes(&mut self) -> Result<()> {
         let escaped_fields = self.get_text(ESCAPED_FIELDS_FIELD)?.unwrap_or_default().into_owned();
+        let (mut escaped_indices, mut unknown_name) = (Vec::new(), None);
         for name in escaped_fields.split_whitespace() {
-            if let Some(index) = self.find_index(name)?
-                && self.cells[index].text.starts_with(ESCAPE_CHARACTER)
-            {
-                self.cells[index] = Cell::from_escaped_text(&self.cells[index].text[1..]);
+            match self.find_index(name)? {
+                Some(index) => escaped_indices.push(index),
+                None => unknown_name = Some(name),
+            }
+        }
+        for (index, (cell, name)) in self.cells.iter_mut().zip(self.names).enumerate() {
+            let Some(text) = cell.text.strip_prefix(ESCAPE_CHARACTER) else { continue };
+            if escaped_indices.contains(&index) {
+                *cell = Cell::from_escaped_text(text);
+            } else if let Some(unknown_name) = unknown_name {
+                bail!(
+                    "{ESCAPED_FIELDS_FIELD:?} names {unknown_name:?}, which is not a column, and field {name:?} starts \
+                     with {ESCAPE_CHARACTER}; correct the name"
+                );
             }
         }
         Ok(())

@@ -12,7 +12,7 @@ use super::fields::{Fields, find_field_index, is_same_name, list_names, normaliz
 use super::json_array::{enter_array, read_element, remove_whitespace};
 use super::json_wrapper::Wrapper;
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, is_default_field, names_value_field};
+use super::mapping::{FieldMapping, is_default_field, is_default_key_field, names_value_field};
 use super::{DecodedRow, RowDecoder, StatedHints, TableFileArgs, TableRow, decode_text};
 
 /// The number of objects whose field names select the defaults. Reading all would parse every file twice.
@@ -123,7 +123,8 @@ impl JsonDecoder {
 
     /// A field that the sample lacks may supply a title or a hint, but must not replace a field that `mapping` has selected.
     fn build_record(&self, object: &Object, mapping: &FieldMapping) -> Result<TableRow> {
-        let is_new_default = |name: &&str| !self.names.contains(name) && is_default_field(name);
+        let is_new_default =
+            |name: &&str| !self.names.contains(name) && (is_default_field(name) || is_default_key_field(name));
         let new_names = Vec::from_iter(object.list_names().filter(is_new_default));
         if new_names.is_empty() {
             return mapping.build_record(object);
@@ -131,8 +132,8 @@ impl JsonDecoder {
         let extended_mapping = self.resolve_mapping(&new_names)?;
         ensure!(
             mapping.is_extended_by(&extended_mapping),
-            "the first {SAMPLED_OBJECT_COUNT} objects lack {}, which would change the title or the value; pass \
-             --title-field or --no-title, and --value-field or --whole-row",
+            "the first {SAMPLED_OBJECT_COUNT} objects lack {}, which would change the key, the title or the value; pass \
+             --key-field, --title-field or --no-title, and --value-field or --whole-row",
             list_names(&new_names)
         );
         *self.late_hints.lock() |= extended_mapping.hints.stated_hints;

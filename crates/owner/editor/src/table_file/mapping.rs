@@ -84,9 +84,10 @@ impl FieldMapping {
         Ok(Self { key_field, key_prefix, title_fields, value_source, hints, declaration, links, style_element })
     }
 
-    /// Returns true if `other` selects the same value, and the same title if `self` has one.
+    /// Returns true if `other` selects the same key and value, and the same title if `self` has one.
     pub fn is_extended_by(&self, other: &Self) -> bool {
-        self.value_source == other.value_source
+        self.key_field == other.key_field
+            && self.value_source == other.value_source
             && (self.title_fields.is_empty() || self.title_fields == other.title_fields)
     }
 
@@ -173,6 +174,10 @@ pub(super) fn is_default_field(name: &str) -> bool {
         .chain(&[KEYWORDS_FIELD, RANK_FIELD, FORMAT_FIELD, LANGUAGE_FIELD])
         .any(|default| is_same_name(name, default))
         || find_by_last_word(&[name], "name").is_some()
+}
+
+pub(super) fn is_default_key_field(name: &str) -> bool {
+    DEFAULT_KEY_FIELDS.iter().any(|default| is_same_name(name, default))
 }
 
 fn resolve_key_field(names: &[&str], arguments: &TableFileArgs) -> Result<String> {

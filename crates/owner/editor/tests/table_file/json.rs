@@ -25,6 +25,20 @@ fn a_default_field_after_the_sample_is_not_dropped() {
 }
 
 #[test]
+fn a_key_field_after_the_sample_is_not_ignored() {
+    let content = generate_lines(100) + r#"{"id":"z","key":"warfarin","body":"y"}"#;
+    assert_error(".jsonl", &content, &["line 101", "\"key\"", "--key-field"]);
+    assert_eq!(read_content(".jsonl", &content, &["--key-field=id"]).unwrap()[100], create_record("z", None, "y"));
+
+    let last_line = r#"{"guide_id":"z","id":"warfarin","body":"y"}"#;
+    let content = generate_lines(100).replace("\"id\"", "\"guide_id\"") + last_line;
+    assert_error(".jsonl", &content, &["line 101", "\"id\"", "--key-field"]);
+
+    let content = generate_lines(100).replace("\"id\"", "\"key\"") + r#"{"id":"z","key":"warfarin","body":"y"}"#;
+    assert_eq!(read_content(".jsonl", &content, &[]).unwrap()[100], create_record("warfarin", None, "y"));
+}
+
+#[test]
 fn selected_fields_may_be_absent_from_some_objects() {
     let content = "{\"id\":\"a\",\"dose\":[1]}\n{\"id\":\"b\",\"risk\":\"low\"}\n";
     assert_eq!(

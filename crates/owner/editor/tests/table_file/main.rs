@@ -241,6 +241,16 @@ fn a_spreadsheet_reads_exported_formulas_and_numbers_as_text() {
 }
 
 #[test]
+fn an_escaped_cell_whose_name_is_damaged_or_renamed_is_refused() {
+    let content = export_records(&[create_record("a", Some("Flu"), "5 mg")], FileFormat::Csv);
+    let damaged_content = content.replace(r#""","value","#, r#""","valu","#);
+    assert_error(".csv", damaged_content, &["line 2", "\"escaped_fields\" names \"valu\"", "field \"value\""]);
+    assert_error(".csv", content.replacen("value", "body", 1).replace("value_base64", "x"), &["field \"body\""]);
+    let without_title = "key,value,escaped_fields\na,'5 mg,title value\n";
+    assert_eq!(read_content(".csv", without_title, &[]).unwrap(), [create_record("a", None, "5 mg")]);
+}
+
+#[test]
 fn json_lines_need_no_file_extension() {
     let records = read_content("", r#"{"key": "a", "value": "1"}"#, &[]).unwrap();
     assert_eq!(records, [create_record("a", None, "1")]);
