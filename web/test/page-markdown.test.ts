@@ -19,6 +19,13 @@ const { tests: SPECIFICATION_EXAMPLES } = createRequire(import.meta.url)("common
   tests: { markdown: string; html: string; section: string }[];
 };
 
+/** The examples whose definitions have no URL, and so stay visible. `%s` stands for the specification's HTML. */
+const HTML_WITH_DEFINITIONS: Record<string, string> = {
+  "[Foo*bar\\]]:my_(url) 'title (with parens)'\n\n[Foo*bar\\]]\n": "<p>[Foo*bar]]:my_(url) 'title (with parens)'</p>%s",
+  "[foo]\n\n[foo]: url\n": "%s<p>[foo]: url",
+  "[foo]\n\n[foo]: first\n[foo]: second\n": "%s<p>[foo]: first<p>[foo]: second",
+};
+
 function readGuide(name: string): Promise<string> {
   return readFile(`test/guides/${name}`, "utf8");
 }
@@ -65,7 +72,10 @@ describe("a Markdown record", () => {
       assert.ok(examples.length > 450);
       await assertDrawnAsHtml(
         getTab(),
-        examples.map(({ markdown, html }) => [markdown.replaceAll("→", "\t"), html.replaceAll("→", "\t")]),
+        examples.map(({ markdown, html }) => [
+          markdown.replaceAll("→", "\t"),
+          HTML_WITH_DEFINITIONS[markdown]?.replace("%s", html) ?? html.replaceAll("→", "\t"),
+        ]),
       );
     });
 
@@ -133,7 +143,7 @@ describe("a Markdown record", () => {
       ]);
     });
 
-    test("loses no text to words in angle brackets, and uses the first definition of a footnote", async () => {
+    test("loses no text to words in angle brackets", async () => {
       const texts = [
         "title",
         "script",
@@ -148,8 +158,25 @@ describe("a Markdown record", () => {
         "p and K ",
         "time of day",
         "b",
+        "twenty-four hours or ",
+        "one-year",
+        "a year or dose=2 ",
+        "details",
+        "dialog",
+        "address",
+        "link",
+        "?dose?",
       ].map((tag) => `The <${tag}> of it. Take 5 mg.`);
-      const repeatedFootnote = "x[^a]\n\n[^a]: first\n[^a]: second";
+      const blockTexts = [
+        "If <five kg (dose=2 ml), if >5 kg 4 ml",
+        "If <twenty, or >80",
+        "If <dose=2>5",
+        "If </= 5 kg or >80",
+        "If <!never >5",
+        "If <p 5 ml",
+        'If <p title="x> 5 ml',
+        "<dose>",
+      ];
       await assertDrawnAsHtml(getTab(), [
         ...texts.map((text): [string, string] => [
           `${text}\n\nNever more.`,
@@ -157,7 +184,14 @@ describe("a Markdown record", () => {
         ]),
         ["Take 5 mg. <noscript>Max 4 g</noscript>", "<p>Take 5 mg. Max 4 g"],
         ["Take <script>1</script>5 mg.", "<p>Take 5 mg."],
-        [repeatedFootnote, convertByReference(repeatedFootnote)],
+        ...blockTexts.map((text): [string, string] => [
+          `<div>\n${text}\n</div>\n\n"Never" more.`,
+          `<div>${text.replace("<", "&lt;")}</div><p>"Never" more.`,
+        ]),
+        ["<dose>\n\nRest.", "&lt;dose><p>Rest."],
+        ["See <details>.\n\n<details open>x</details>", "<p>See &lt;details>.</p><details open>x</details>"],
+        ['<div itemscope lang="en" title="<b>"><o:p>1</o:p> <x-y>a</x-y><!-- <b c> --></div>', "<div>1 a</div>"],
+        ["<table border=1><tr><td nowrap colspan=2>a<br/>b</table>", "<table><tr><td colspan=2>a<br>b</table>"],
       ]);
     });
 
@@ -166,6 +200,10 @@ describe("a Markdown record", () => {
         "Give 5 mg*3 days, then 10 mg*2 days",
         "1片*3次, 2片*2次",
         "Give 5%*3 days* at most",
+        "Give 2*weight*(1+x)",
+        "Give 5mg~~10mg and 15mg~~20mg",
+        "[Days]: Mon:5mg",
+        "[Adults]:\n500mg",
         "[Adults]: 500mg",
         "[Children]: 250mg/day (max 4 doses)",
         "[^b]: Never in pregnancy",
@@ -173,8 +211,37 @@ describe("a Markdown record", () => {
       await assertDrawnAsHtml(getTab(), [
         ...texts.map((text): [string, string] => [text, `<p>${text}`]),
         ["每次**2片**", "<p>每次<strong>2片</strong>"],
-        ["[Fever]\n\n[Adults]: 500mg\n[fever]: guide\n[old]: /old", '<p><a href="guide">Fever</a><p>[Adults]: 500mg'],
+        ["[Fever]\n\n[Adults]: 500mg\n[fever]: /guide\n[old]: /old", '<p><a href="/guide">Fever</a><p>[Adults]: 500mg'],
         ["Age <a year or >5, [see](guide)", '<p>Age &lt;a year or >5, <a href="guide">see</a>'],
+      ]);
+    });
+
+    test("hides a definition without a URL only if a link names its label explicitly", async () => {
+      await assertDrawnAsHtml(getTab(), [
+        ["[Adults] Rest.\n\n[Adults]: 500mg", '<p><a href="500mg">Adults</a> Rest.<p>[Adults]: 500mg'],
+        ["`[Adults][]`\n\n[Adults]: 500mg", "<p><code>[Adults][]</code><p>[Adults]: 500mg"],
+        ["[Adults]: 500mg\n\n[Adults]: 1 g daily", "<p>[Adults]: 500mg<p>[Adults]: 1 g daily"],
+        [
+          "[See][a] [b][]\n\n[a]: fever\n[b]: cough\n[a]: 1g",
+          '<p><a href="fever">See</a> <a href="cough">b</a><p>[a]: 1g',
+        ],
+        ["Rest.\n\n[//]: <> (comment)\n[//]: # (comment)", "<p>Rest."],
+      ]);
+    });
+
+    test("shows every footnote, and refers to none whose label is repeated", async () => {
+      const otherCase = "Take 2.[^Weight]\n\n[^weight]: Only 1 if under 50 kg.";
+      await assertDrawnAsHtml(getTab(), [
+        [otherCase, convertByReference(otherCase)],
+        [
+          "<div>1 g[^1]</div>\n\n[^1]: **Half**\n\n    or less",
+          "<div>1 g[^1]</div><p>[^1]: <strong>Half</strong><p>or less",
+        ],
+        ["`[^1]`\n\n[^1]:\n    - Half", "<p><code>[^1]</code></p>[^1]: <ul><li>Half</ul>"],
+        [
+          "Adults[^a]\n\n[^a]: 1 g\n\nChildren[^a]\n\n[^A]: 5 mg",
+          "<p>Adults[^a]<p>[^a]: 1 g<p>Children[^a]<p>[^A]: 5 mg",
+        ],
       ]);
     });
 

@@ -3,6 +3,7 @@
 
 import createParser, { type StateBlock, type StateInline, type Token } from "markdown-it";
 import addFootnotes from "markdown-it-footnote";
+import { addDefinitionRules } from "./definitions.js";
 import { removeFrontMatter } from "./front-matter.js";
 import { escapeLiteralTags } from "./literal-tags.js";
 import type { RendererMessages } from "./options.js";
@@ -14,24 +15,22 @@ const MAX_NESTING_LEVEL = 32;
 
 const parser = createParser({ html: true, linkify: true }).use(addFootnotes).disable("footnote_inline");
 const parseTable = createParser("zero").enable("table").block.ruler.getRules("")[0];
-const parseParagraph = createParser("zero").block.ruler.getRules("")[0];
 parser.linkify.set({ fuzzyLink: false }).add("//", null).add("ftp:", null);
 // The sanitizer and links.ts decide which destinations are allowed.
 parser.validateLink = () => true;
 parser.inline.ruler.before("backticks", "literal_delimiter", parseLiteralDelimiter);
 parser.block.ruler.at("table", parseTableWithSurplusCells, { alt: ["paragraph", "reference"] });
-parser.block.ruler.before("footnote_def", "unused_definition", parseUnusedDefinition);
+parser.use(addDefinitionRules);
 parser.core.ruler.before("inline", "markers", ({ tokens, env }) =>
   convertMarkers(tokens, env.messages as RendererMessages),
 );
-parser.core.ruler.before("footnote_tail", "first_footnote", ({ tokens }) => ignoreRepeatedFootnotes(tokens));
 parser.renderer.rules.footnote_block_open = () => '<section class="footnotes"><ol>';
 // GitHub gives every reference to a footnote the same number.
 parser.renderer.rules.footnote_caption = (tokens, index) => `[${Number(tokens[index]?.meta?.id) + 1}]`;
 
 /** Returns `undefined` if `source` is nested too deeply. */
 export function convertMarkdown(source: string, messages: RendererMessages): string | undefined {
-  const environment = { messages, usedLabels: listUsedLabels(source) };
+  const environment = { messages };
   const tokens = parser.parse(removeFrontMatter(source), environment);
   if (tokens.some((token) => token.level > MAX_NESTING_LEVEL)) return undefined;
   for (const token of tokens) {
@@ -51,37 +50,16 @@ export function convertMarkdown(source: string, messages: RendererMessages): str
   return `<body>${parser.renderer.render(tokens, parser.options, environment)}`;
 }
 
-/** Returns the labels in square brackets that are not those of definitions. */
-function listUsedLabels(source: string): Set<string> {
-  const matches = source.matchAll(/\[((?:\\.|[^[\]\\]){1,999})\](?!:)/g);
-  return new Set(Array.from(matches, ([, label = ""]) => parser.utils.normalizeReference(label)));
-}
-
-/** `[Adults]: 500mg` defines a link, which is invisible. It is a paragraph if nothing uses it and it has no URL or path. */
-function parseUnusedDefinition(state: StateBlock, line: number, _: number, isSilent: boolean): boolean {
-  const text = state.src.slice((state.bMarks[line] ?? 0) + (state.tShift[line] ?? 0), state.eMarks[line]);
-  const [, label, destination = ""] = /^\[([^[\]]+)\]:\s*(\S+)/.exec(text) ?? [];
-  if (!label || (state.env.usedLabels as Set<string>).has(parser.utils.normalizeReference(label))) return false;
-  const hasUrl = !label.startsWith("^") && /^<?(?:[a-z][a-z\d+.-]*:\S|\.{0,2}\/|#|>$)/i.test(destination);
-  return !hasUrl && !!parseParagraph?.(state, line, line + 1, isSilent);
-}
-
-/** The plug-in uses the last definition of a label, and GitHub the first. No reference has an empty label. */
-function ignoreRepeatedFootnotes(tokens: Token[]): void {
-  const labels = new Set<unknown>();
-  for (const token of tokens.filter(({ type }) => type === "footnote_reference_open")) {
-    if (labels.has(token.meta?.label)) token.meta = { label: "" };
-    labels.add(token.meta?.label);
-  }
-}
-
-/** Makes the asterisks of `2*5 ml` and `5 mg*3` text, so that they pair with no other delimiter. GitHub also reads `~~~` as text. */
+/**
+ * Makes the delimiters of `2*5 ml`, `2*weight`, `5 mg*3` and `5mg~~10mg` text, so that they pair with no other
+ * delimiter. GitHub also reads `~~~` as text.
+ */
 function parseLiteralDelimiter(state: StateInline, isSilent: boolean): boolean {
   const previous = state.src.charAt(state.pos - 1);
   const pattern = /\p{N}/u.test(previous)
-    ? /^(?:[*_~`]{1,8}(?=\p{N})|~{3,})/u
+    ? /^(?:[*_~`]{1,8}(?=\p{N})|\*(?=[\p{LC}(])|~{3,})/u
     : /[\p{L}%]/u.test(previous)
-      ? /^(?:\*(?=\p{N})|~{3,})/u
+      ? /^(?:(?:\*|~~)(?=\p{N})|~{3,})/u
       : /^~{3,}/;
   const delimiter = pattern.exec(state.src.slice(state.pos, state.posMax))?.[0];
   if (!delimiter) return false;

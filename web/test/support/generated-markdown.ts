@@ -79,7 +79,7 @@ export function generateMarkdown(seed: number): string {
   };
   const generateBlocks = (depth: number): string =>
     Array.from({ length: depth === 0 ? 5 : pickItem([1, 1, 2]) }, () => generateBlock(depth)).join("\n\n");
-  return `${generateBlocks(0)}\n\nAsk[^1]\n\n[leaflet]: https://example.org/leaflet\n\n[^1]: Ask first.\n\n[^1]: Never ask.\n`;
+  return `${generateBlocks(0)}\n\nAsk[^1]\n\n[leaflet]: https://example.org/leaflet\n\n[^1]: Ask first.\n`;
 }
 
 /**
