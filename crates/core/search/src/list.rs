@@ -118,7 +118,7 @@ pub(crate) fn hash_terms(terms: &[&str]) -> u64 {
 pub(crate) struct Entry<'a> {
     pub title: &'a str,
     pub key: &'a [u8],
-    /// The first keywords, in pieces that white space separates.
+    /// The first keywords, in pieces that white space separates. An empty line marks the first piece that did not fit.
     pub keywords: &'a str,
     pub rank: i16,
 }

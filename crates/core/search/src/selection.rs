@@ -51,6 +51,21 @@ fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorSco
     ratings.retain(|_| kept_flags.next() == Some(true));
 }
 
+/// Returns the pieces of `keywords` before the first omitted one, since a later piece could have another meaning without it.
+fn format_distinction(keywords: &str) -> String {
+    let mut distinction = String::new();
+    for piece in keywords.split('\n') {
+        if !distinction.is_empty() {
+            distinction.push_str(if piece.is_empty() { "…" } else { " " });
+        }
+        if piece.is_empty() {
+            break;
+        }
+        distinction.push_str(piece);
+    }
+    distinction
+}
+
 /// Orders the candidates after `pins`, which are keys and titles, and drops the weak ones. The result is exhaustive with respect to `ratings`.
 pub(crate) fn select_hits(
     mut ratings: Vec<(Entry, Rating)>,
@@ -106,7 +121,7 @@ pub(crate) fn select_hits(
     let (listed, omitted) = ordered.split_at(ordered.len().min(MAX_HIT_COUNT - hits.len()));
     hits.extend(listed.iter().map(|(entry, _)| {
         let has_equal_title = listed.iter().filter(|(other, _)| other.title == entry.title).count() > 1;
-        let distinction = if has_equal_title { entry.keywords.replace('\n', " ") } else { String::new() };
+        let distinction = if has_equal_title { format_distinction(entry.keywords) } else { String::new() };
         SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned(), distinction }
     }));
     let has_complete_hit = listed.iter().any(|(_, rating)| rating.has_all_words);

@@ -65,3 +65,34 @@ fn only_equal_titles_show_their_keywords() {
     assert_eq!(list_distinctions("memorial hospital"), ["New York", "Salem"]);
     assert_eq!(list_distinctions("boaz"), [""]);
 }
+
+#[test]
+fn a_distinction_ends_with_an_ellipsis_at_the_first_word_that_does_not_fit() {
+    let long_word = format!("{} babies", "x".repeat(65));
+    let cases = [
+        (
+            "Film-coated prolonged-release tablets 500 mg, adults; contraindicated in babies",
+            "Film coated prolonged release tablets 500 mg adults…",
+        ),
+        (
+            "Gastro-resistant capsules for adults and older teenagers, excluding pregnant women",
+            "Gastro resistant capsules for adults and older teenagers…",
+        ),
+        (&long_word, ""),
+        ("Syrup for babies", "Syrup for babies"),
+        ("children <5 kg, ≥2 years, >3 months, 5-10 ml/kg", "children <5 kg ≥2 years >3 months 5-10 ml/kg"),
+    ];
+    let records = Vec::from_iter(cases.iter().enumerate().map(|(index, &(keyword, _))| {
+        let mut record = create_record(&index.to_string(), "Paracetamol", "");
+        record.hints.keywords = vec![keyword.into()];
+        record
+    }));
+    let index = MemoryIndex::build(&records);
+    for term in ["paracetamol", "paracetamol babies", "babies", "adults"] {
+        let hits = index.run_search(term).hits;
+        assert!(hits.len() > 1, "{term}");
+        for hit in hits {
+            assert_eq!(hit.distinction, cases[usize::from(hit.key[0] - b'0')].1, "{term}");
+        }
+    }
+}

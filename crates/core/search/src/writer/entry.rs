@@ -87,13 +87,16 @@ fn depends_on_previous(normalized: &str, previous: &Token, token: &Token) -> boo
         || (previous.detached_sign.is_some() && !previous.is_number())
 }
 
-/// Joins those of `pieces` that fit in [`MAX_ENTRY_KEYWORD_BYTES`].
+/// Joins those of `pieces` that fit in [`MAX_ENTRY_KEYWORD_BYTES`]. An empty piece replaces the first that does not.
 pub(super) fn join_keywords(pieces: &[String]) -> String {
-    let mut keywords = String::new();
+    let (mut keywords, mut has_gap) = (String::new(), false);
     for piece in pieces {
-        if keywords.len() + piece.len() <= MAX_ENTRY_KEYWORD_BYTES {
+        if keywords.len() - usize::from(has_gap) + piece.len() <= MAX_ENTRY_KEYWORD_BYTES {
             keywords.push_str(piece);
             keywords.push(KEYWORD_SEPARATOR);
+        } else if !has_gap {
+            keywords.push(KEYWORD_SEPARATOR);
+            has_gap = true;
         }
     }
     keywords.pop();

@@ -224,7 +224,7 @@ impl Indexer {
         }
         for (key, posting) in postings {
             if let Some(pieces) = keywords_by_list.remove(key) {
-                let keywords = format!("{}{KEYWORD_SEPARATOR}{}", entry.keywords, join_keywords(&pieces)).trim().into();
+                let keywords = format!("{}{KEYWORD_SEPARATOR}{}", entry.keywords, join_keywords(&pieces)).into();
                 posting.entry = Arc::new(OwnedEntry { keywords, ..entry.clone() });
             }
         }
