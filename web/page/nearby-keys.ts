@@ -27,15 +27,27 @@ export interface NearbyList {
   source: "postcode" | "position";
 }
 
-/** Applies the rule of `normalize_postcode` in crates/owner/editor/src/generate/postcodes.rs. */
+/**
+ * Applies the rule of `normalize_postcode` in crates/owner/editor/src/generate/postcodes.rs. Nine digits are a ZIP+4 code,
+ * whose list is that of its first five.
+ */
 export function createPostcodeKey(postcode: string): string {
   return (
     postcodePrefix +
     postcode
       .normalize("NFKC")
+      .replace(/\p{Nd}/gu, convertToAsciiDigit)
       .replace(/[^\p{Alphabetic}\p{N}]/gu, "")
+      .replace(/^(\d{5})\d{4}$/, "$1")
       .toUpperCase()
   );
+}
+
+/** Unicode encodes each script's digits in a row, from 0 to 9. */
+function convertToAsciiDigit(digit: string): string {
+  let value = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint((digit.codePointAt(0) ?? 0) - value - 1))) value++;
+  return String(value % 10);
 }
 
 /** Resolves at a fixed delay after the position has arrived, or to `undefined` if the browser gives none. */

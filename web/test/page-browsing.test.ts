@@ -60,6 +60,7 @@ describe("browsing the demonstration", () => {
       lines.map((line) => JSON.parse(line)),
     );
     const { stdout } = await runProgram("../scripts/demo-data/load", [TPIR, deployment.cluster.getPath(".")]);
+    await deployment.cluster.putVisibleRecord("nearby/postcode/09303", "List", "Text");
     await deployment.cluster.putVisibleRecord("last", "Last", "Text");
     await deployment.limitToOneQuorum();
     page = await servePage(deployment.configFile, ...stdout.trim().split("\n"));
@@ -154,6 +155,20 @@ describe("browsing the demonstration", () => {
           assert.match(await reader.getText("#status"), /^There is no list for that postcode/);
           await assertLookupCount(1);
         }
+      });
+
+      test("reads a ZIP+4 code and the digits of any script, by one lookup", async () => {
+        const reader = await waitForHome();
+        await pressControl(reader, "#nearby summary");
+        for (const postcode of ["09303-1234", "093031234", "٠٩٣٠٣", "۰۹۳۰۳-۱۲۳۴", "०९३०३"]) {
+          await reader.submitText("#postcode", postcode);
+          await reader.waitForOutcome();
+          assert.equal(await reader.getText("#guide-key"), "nearby/postcode/09303", postcode);
+          await assertLookupCount(1);
+        }
+        await reader.submitText("#postcode", "09303-123");
+        await reader.waitForOutcome();
+        assert.match(await reader.getText("#status"), /^There is no list for that postcode/);
       });
 
       test("lists the clinics of a position by one lookup, and makes none without a position", async () => {

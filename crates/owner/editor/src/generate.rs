@@ -1,6 +1,7 @@
 //! Records that are computed from other data, and that readers reach by links. They have no titles, so no search lists
 //! them.
 
+mod axis_order;
 mod clinics;
 mod listed_rows;
 mod nearby;

@@ -14,6 +14,7 @@ use tpir_editor::{
 use tpir_protocol::edit::UserRecord;
 use tpir_table::{Declaration, Record, ValueFormat};
 
+const POSTCODE_HEADER: &str = "postcode,latitude,longitude\n";
 const POSTCODES: &str = "postcode,latitude,longitude\nSW1A 1AA,51.5,-0.14\nEH1-1YZ,55.95,-3.19\nBF1 0AA,0,0\n";
 
 /// Values by key.
@@ -245,6 +246,69 @@ fn numeric_postcodes_of_several_lengths_need_a_declared_length() {
     assert!(error.contains("\"1001.0\" is a decimal number"), "{error}");
     let pages = generate_nearby("id,name,lat,lon\na,A,1,1\n", postcodes, "--postcode-digits 1").unwrap();
     assert!(pages.contains_key("n/postcode/1001"));
+}
+
+#[test]
+fn short_numeric_postcodes_without_a_leading_zero_need_a_declared_length() {
+    let generate_keys = |postcodes: &[&str], options: &str| {
+        let rows = String::from_iter(postcodes.iter().map(|postcode| format!("{postcode},42.06,-72.61\n")));
+        let pages = generate_nearby("id,name,lat,lon\na,A,42,-72\n", &format!("{POSTCODE_HEADER}{rows}"), options)?;
+        anyhow::Ok(Vec::from_iter(pages.keys().filter_map(|key| Some(key.strip_prefix("n/postcode/")?.to_owned()))))
+    };
+    for postcodes in [["1001", "2134"], ["601", "901"]] {
+        assert!(generate_keys(&postcodes, "").unwrap_err().to_string().contains("pass --postcode-digits"));
+    }
+    assert_eq!(generate_keys(&["1001", "2134"], "--postcode-digits 5").unwrap(), ["01001", "02134"]);
+    assert_eq!(generate_keys(&["1001", "2134"], "--postcode-digits 4").unwrap(), ["1001", "2134"]);
+    assert_eq!(generate_keys(&["2000", "0800"], "").unwrap(), ["0800", "2000"]);
+    assert_eq!(generate_keys(&["1012 AB"], "").unwrap(), ["1012AB"]);
+}
+
+/// K101, which is open. Medellín's postcodes are 050001 and 050002.
+#[test]
+fn six_digit_postcodes_that_all_lost_their_leading_zero_are_accepted() {
+    let postcodes = format!("{POSTCODE_HEADER}50001,6.29,-75.54\n50002,6.3,-75.55\n");
+    let pages = generate_nearby("id,name,lat,lon\na,A,6.25,-75.56\n", &postcodes, "").unwrap();
+    assert!(pages.contains_key("n/postcode/50001") && !pages.contains_key("n/postcode/050001"));
+}
+
+#[test]
+fn postcodes_have_the_keys_that_the_page_looks_up() {
+    let clinics = "id,name,zip\na,A,۳۶۳۰۹\n";
+    let postcodes =
+        format!("{POSTCODE_HEADER}٣٦٣٠٩,31.2,-85.4\n१००१,42,-72\n36303-0001,31.1,-85.4\n363030002,31.5,-85.4\n");
+    let pages = generate_nearby(clinics, &postcodes, "--postcode-field zip --postcode-digits 5").unwrap();
+    assert!(pages.contains_key("n/postcode/36309") && pages.contains_key("n/postcode/01001"));
+    assert_eq!(pages["n/postcode/36303"], "1. [A](/a)<br>≈ 11 km · 36309\n");
+}
+
+#[test]
+fn coordinates_that_are_swapped_in_one_file_are_refused() {
+    let clinics = "id,name,lat,lon\na,A,51.51,-0.12\nb,B,55.96,-3.19\nfar,C,60.15,-1.15\n";
+    let swapped_clinics = clinics.replace("lat,lon", "lon,lat");
+    let swapped_postcodes = POSTCODES.replace("latitude,longitude", "longitude,latitude");
+    for (clinics, postcodes) in [(&*swapped_clinics, POSTCODES), (clinics, &swapped_postcodes)] {
+        let error = generate_nearby(clinics, postcodes, "").unwrap_err().to_string();
+        assert!(error.starts_with("2 clinics, such as [\"a\", \"b\"]") && error.contains("are swapped"), "{error}");
+    }
+    assert_eq!(
+        generate_nearby(&swapped_clinics, POSTCODES, "--latitude-field lon --longitude-field lat").unwrap(),
+        generate_nearby(clinics, POSTCODES, "").unwrap()
+    );
+    let clinics = format!("{clinics}d,D,-0.13,51.52\n");
+    let (_, warnings) = generate_nearby_with_warnings(clinics.as_bytes(), POSTCODES.as_bytes(), []).unwrap();
+    assert!(warnings.iter().any(|warning| warning.contains("[\"d\"]") && warning.contains("swapped")), "{warnings:?}");
+}
+
+#[test]
+fn a_coordinate_field_is_found_or_its_option_is_named() {
+    let generate_with_header =
+        |header: &str| generate_nearby(&format!("id,name,{header}\na,A,51.5,-0.1\n"), POSTCODES, "");
+    assert_eq!(generate_with_header("lat,long").unwrap(), generate_with_header("lat,lon").unwrap());
+    for (header, option) in [("lat,x", "pass --longitude-field"), ("y,lon", "pass --latitude-field")] {
+        let error = format!("{:#}", generate_with_header(header).unwrap_err());
+        assert!(error.contains(option), "{error}");
+    }
 }
 
 #[test]

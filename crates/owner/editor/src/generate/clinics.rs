@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 
+use super::axis_order::check_axis_order;
 use super::phone_format::PhoneFormat;
 use super::postcodes::{find_postcode, read_postcodes};
 use super::source_file::{ClinicSyntaxArgs, PostcodeSyntaxArgs, scan_rows};
 use crate::TableFileArgs;
 
-const MAX_EXAMPLE_COUNT: usize = 10;
+pub(super) const MAX_EXAMPLE_COUNT: usize = 10;
 
 /// Field names match as those of `tpir import` do.
 #[derive(Clone, Debug, clap::Args)]
@@ -49,7 +50,7 @@ pub struct ClinicArgs {
     /// Field that holds a clinic's latitude in degrees [default: latitude or lat]
     #[arg(long, value_name = "NAME")]
     pub latitude_field: Option<String>,
-    /// Field that holds a clinic's longitude in degrees [default: longitude, lon or lng]
+    /// Field that holds a clinic's longitude in degrees [default: longitude, lon, long or lng]
     #[arg(long, value_name = "NAME")]
     pub longitude_field: Option<String>,
     /// Field that holds the postcode whose centre stands in for a clinic's missing coordinates
@@ -101,9 +102,15 @@ impl ClinicTable {
         };
         scan_rows(&arguments.clinics, file_arguments, &mut warnings, |key, name, row| {
             let latitude = row.find_text(&arguments.latitude_field, &["latitude", "lat"])?;
-            let longitude = row.find_text(&arguments.longitude_field, &["longitude", "lon", "lng"])?;
+            let longitude = row.find_text(&arguments.longitude_field, &["longitude", "lon", "long", "lng"])?;
             let postcode = row.find_text(&arguments.postcode_field, &[])?;
-            let location = match (parse_position(latitude, longitude)?, postcode) {
+            let hint = match (&latitude, &longitude) {
+                (None, Some(_)) => "; if its field has another name, pass --latitude-field",
+                (Some(_), None) => "; if its field has another name, pass --longitude-field",
+                _ => "",
+            };
+            let position = parse_position(latitude, longitude).map_err(|error| anyhow!("{error}{hint}"))?;
+            let location = match (position, postcode) {
                 (None, Some(text)) => find_postcode(&postcodes, &text, arguments.postcode_digits)?
                     .map(|(postcode, &centre)| (centre, Some(postcode.clone()))),
                 (position, _) => position.map(|position| (position, None)),
@@ -140,6 +147,7 @@ impl ClinicTable {
             ensure!(arguments.skip_unlocated, "{message}; --skip-unlocated leaves them out of every list");
             warnings.push(message);
         }
+        warnings.extend(check_axis_order(&clinics, postcodes.values().copied())?);
         let unlinked_clinics = clinics.iter().filter(|clinic| clinic.phone_url.is_none());
         let unlinked_phones = Vec::from_iter(unlinked_clinics.filter_map(|clinic| clinic.phone.as_ref()));
         if let Some(examples) = unlinked_phones.chunks(MAX_EXAMPLE_COUNT).next() {

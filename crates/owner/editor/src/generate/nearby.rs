@@ -112,12 +112,12 @@ fn get_centre((row, column): Cell) -> Position {
     Position { latitude, longitude }
 }
 
-fn to_unit_vector(position: Position) -> UnitVector {
+pub(super) fn to_unit_vector(position: Position) -> UnitVector {
     let (latitude, longitude) = (position.latitude.to_radians(), position.longitude.to_radians());
     [latitude.cos() * longitude.cos(), latitude.cos() * longitude.sin(), latitude.sin()]
 }
 
-fn convert_chord_to_km(squared_chord: f64) -> f64 {
+pub(super) fn convert_chord_to_km(squared_chord: f64) -> f64 {
     2.0 * EARTH_RADIUS_KM * (squared_chord.sqrt() / 2.0).min(1.0).asin()
 }
 
