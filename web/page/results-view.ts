@@ -11,7 +11,7 @@ const messages = getElement("messages");
 let messagesHeight = 0;
 
 export function describeResults({ hits, isApproximate, isExhaustive, isWeak }: SearchResults): string {
-  if (hits.length === 0) return formatMessage("noResults");
+  if (hits.length === 0) return formatMessage(isExhaustive ? "noResults" : "noListedResults");
   const parameters = { count: hits.length };
   if (isWeak) return formatMessage("weakResults", parameters);
   // Only an exhaustive search shows that the table has no exact match.

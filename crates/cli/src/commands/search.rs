@@ -88,7 +88,8 @@ fn escape_layout_characters(text: &str) -> String {
 /// Only an exhaustive search shows that the table has no matching title.
 fn describe_results(results: &SearchResults) -> Option<&'static str> {
     Some(match (results.hits.is_empty(), results.is_approximate, results.is_exhaustive) {
-        (true, _, _) => "no titles found",
+        (true, _, true) => "no titles found",
+        (true, _, false) => "no titles found among those searched; one may still exist, so type more of it",
         _ if results.is_weak => "these match only a small part of the term, and may be on other subjects",
         (_, true, true) => "approximate: the first title does not have all the words, numbers and signs as typed",
         (_, true, false) => {

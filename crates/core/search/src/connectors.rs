@@ -32,7 +32,7 @@ pub(crate) fn differ_at_most_in_dose_hyphen(token: &Token, other: &Token) -> boo
 }
 
 /// Returns whether a connector ties the typed `token`, or the dose `other`, to a word that the other one does not follow.
-pub(crate) fn has_other_connected_word(token: &Token, other: &Token) -> bool {
+fn has_other_connected_word(token: &Token, other: &Token) -> bool {
     let is_connected = token.follows_hyphen || token.ends_range || has_dose_hyphen(other);
     is_connected && !token.previous_word.is_empty() && !follow_same_word(token, other)
 }

@@ -54,7 +54,12 @@ fn has_same_name(typed: Context, title: Context) -> bool {
         text if text != title.token.text => text == "i" && title.token.text == "1" && follows_same_word,
         text if text.len() > 1 => !title.token.is_stop_word,
         _ => {
-            let precedes_same_word = have_same_text(typed.following.first(), title.following.first());
+            // After a stop word, a lowercase "a" is the article unless the title goes on as the whole term does.
+            let may_be_article =
+                !typed.token.is_uppercase && typed.preceding.last().is_some_and(|word| word.is_stop_word);
+            let compared_count = if may_be_article { typed.following.len().max(1) } else { 1 };
+            let precedes_same_word =
+                (0..compared_count).all(|index| have_same_text(typed.following.get(index), title.following.get(index)));
             let sign = typed.token.get_sign().or(typed.token.detached_sign).or(typed.token.named_sign);
             let has_other_sign =
                 sign.zip(title.token.get_sign().or(title.token.later_sign)).is_some_and(|(left, right)| left != right);

@@ -1,80 +1,149 @@
-//! Whether a record is an exact match: its title or keywords have every typed token, negated only as typed.
+//! Whether a record has the typed tokens themselves. It orders the hits before any score does, and sets their flag.
 
-use std::borrow::Cow;
-
-use crate::connectors::has_other_connected_word;
-use crate::inner_words::{list_inner_words, starts_syllable, strip_article};
-use crate::matching::{are_equal, differ_in_adjective_suffix};
+use crate::boundaries::is_unspaced_script;
+use crate::connectors::is_misplaced;
+use crate::inner_words::strip_article;
+use crate::matching::{adds_name_hyphen, have_equivalent_signs};
 use crate::query::MAX_COMPARED_TOKEN_COUNT;
-use crate::text::stem_word;
-use crate::token::{Token, split_tokens};
+use crate::token::{Token, parse_sign_word, split_tokens};
 
-/// A token with its stem.
-type StemmedToken<'a> = (&'a Token, Cow<'a, str>);
+/// A shorter word with an `s` is often another word: "AIDS" is not the plural of "aid".
+const MIN_SINGULAR_BYTES: usize = 4;
 
-fn stem_tokens(tokens: &[Token]) -> Vec<StemmedToken<'_>> {
-    tokens.iter().map(|token| (token, stem_word(&token.text))).collect()
+/// How a record has the typed tokens, from the least literal to the most.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TokenOrder {
+    /// It lacks one, needs a stem or another notation for one, or gives one another negation, number or sign.
+    #[default]
+    Missing,
+    Reordered,
+    /// Its title or one keyword has them in the typed order, perhaps with other words between them.
+    AsTyped,
 }
 
-/// `texts` are the record's title and keywords. A term of over [`MAX_COMPARED_TOKEN_COUNT`] tokens must equal one of
-/// them, which bounds the work.
-pub(crate) fn is_exact_match(typed: &[Token], texts: &[&str]) -> bool {
-    let texts = Vec::from_iter(texts.iter().map(|text| split_tokens(text)));
-    if typed.len() > MAX_COMPARED_TOKEN_COUNT {
-        let has_same_context =
-            |tokens: &[Token]| typed.iter().zip(tokens).all(|(token, other)| has_same_context(token, other));
-        return texts.iter().any(|tokens| are_equal(typed, tokens) && has_same_context(tokens));
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Exactness {
+    pub order: TokenOrder,
+    /// Whether it has the typed tokens in a row, or anywhere if no token of the term or the title depends on its position.
+    pub is_exact: bool,
+}
+
+/// Each line of `keywords` is a text by itself.
+pub(crate) fn grade_exactness<'a>(
+    typed: &[Token],
+    title: &[Token],
+    keywords: impl Iterator<Item = &'a str>,
+) -> Exactness {
+    let keywords = Vec::from_iter(keywords.flat_map(str::lines).map(split_tokens));
+    let texts = || [title].into_iter().chain(keywords.iter().map(Vec::as_slice));
+    if texts().any(|text| has_phrase(text, typed)) {
+        return Exactness { order: TokenOrder::AsTyped, is_exact: true };
     }
-    let (typed, texts) = (stem_tokens(typed), Vec::from_iter(texts.iter().map(|tokens| stem_tokens(tokens))));
-    let has_token = |index: usize, tokens: &Vec<StemmedToken>| {
-        let is_match = |(other_index, other): (usize, &StemmedToken)| {
-            // A stop word is in most texts, so it counts only beside a word that it was typed beside.
-            let has_same_neighbour = |offset: isize| {
-                let neighbours = typed
-                    .get(index.wrapping_add_signed(offset))
-                    .zip(tokens.get(other_index.wrapping_add_signed(offset)));
-                neighbours.is_some_and(|(token, other)| has_same_word(token, other))
-            };
-            has_same_word(&typed[index], other)
-                && has_same_context(typed[index].0, other.0)
-                && (!other.0.is_stop_word || typed.len() == 1 || [-1, 1].into_iter().any(has_same_neighbour))
-        };
-        tokens.iter().enumerate().any(is_match)
-    };
-    (0..typed.len()).all(|index| texts.iter().any(|tokens| has_token(index, tokens)))
+    let has_everywhere = |index| texts().any(|text| has_token(text, typed, index));
+    // A detached sign may be punctuation, so only a whole phrase shows that it is the same.
+    let has_detached_sign = typed.iter().any(|token| token.detached_sign.is_some());
+    if typed.len() > MAX_COMPARED_TOKEN_COUNT || has_detached_sign || !(0..typed.len()).all(has_everywhere) {
+        return Exactness::default();
+    }
+    let is_order_free = !typed.iter().any(|token| is_positional(token) || token.text.len() == 1 || is_unspaced(token));
+    // "Diabetes insipidus: symptoms" is no closer to `diabetes symptoms` than "Symptoms of diabetes" is.
+    let is_as_typed = !(is_order_free && typed.len() == 2) && texts().any(|text| has_subsequence(text, typed));
+    let order = if is_as_typed { TokenOrder::AsTyped } else { TokenOrder::Reordered };
+    Exactness { order, is_exact: is_order_free && !title.iter().any(is_positional) }
 }
 
-/// Compares the signs, symbols, units, negations, neighbouring numbers, and connected and qualified words.
-fn has_same_context(token: &Token, other: &Token) -> bool {
-    let has_other_context = if token.is_number() {
-        token.detached_sign != other.detached_sign
-            || token.has_other_sequence(other)
-            || has_other_connected_word(token, other)
-            || (!token.unit.is_empty() && token.unit != other.unit)
-    } else {
-        token.detached_sign.is_some() && token.detached_sign != other.detached_sign
+/// Returns whether `token` is or has a number, a sign, a letter or a negation, each of which belongs to a neighbour.
+fn is_positional(token: &Token) -> bool {
+    token.is_literal() || token.is_negated || token.is_letter() || parse_sign_word(&token.text).is_some()
+}
+
+fn is_unspaced(token: &Token) -> bool {
+    token.text.starts_with(is_unspaced_script)
+}
+
+/// Returns whether `text` has the `typed` tokens in a row, with their very signs, and where its words begin and end.
+fn has_phrase(text: &[Token], typed: &[Token]) -> bool {
+    let has_number = typed.iter().any(Token::is_number);
+    let is_phrase = |(start, window): (usize, &[Token])| {
+        let (previous, next) = (text[..start].last(), text.get(start + window.len()));
+        // "5 mg ramipril 10 mg amlodipine" does not say which of its numbers "ramipril" has.
+        let borders_number = previous.is_some_and(|token| token.is_number() || token.unit_symbol.is_some())
+            || next.is_some_and(Token::is_number);
+        typed.iter().zip(window).all(|(token, other)| is_same_token(token, other) && token.has_same_signs(other))
+            && !(has_number && borders_number)
+            && !previous.is_some_and(|previous| continues_run(previous, &window[0]))
+            && !next.is_some_and(|next| continues_run(&window[window.len() - 1], next))
     };
-    !has_other_context
+    text.windows(typed.len().max(1)).enumerate().any(is_phrase)
+}
+
+/// Other tokens may stand between the `typed` ones, but not between the characters of one word.
+fn has_subsequence(text: &[Token], typed: &[Token]) -> bool {
+    let mut words = typed.chunk_by(|left, right| continues_run(left, right) && is_unspaced(left) && is_unspaced(right));
+    let find_remainder = |text: &[Token], word: &[Token]| {
+        let is_word = |window: &[Token]| word.iter().zip(window).all(|(token, other)| is_same_token(token, other));
+        Some(text.windows(word.len()).position(is_word)? + word.len())
+    };
+    words.try_fold(0, |start, word| Some(start + find_remainder(&text[start..], word)?)).is_some()
+}
+
+/// Returns whether nothing separates two tokens of a script without spaces.
+fn continues_run(previous: &Token, token: &Token) -> bool {
+    previous.span.end == token.span.start && (is_unspaced(previous) || is_unspaced(token))
+}
+
+/// A stop word is in most texts, so it counts only beside a word that it was typed beside.
+fn has_token(text: &[Token], typed: &[Token], index: usize) -> bool {
+    text.iter().enumerate().any(|(other_index, other)| {
+        let has_same_neighbour = |offset: isize| {
+            let (token, other) =
+                (typed.get(index.wrapping_add_signed(offset)), text.get(other_index.wrapping_add_signed(offset)));
+            token.zip(other).is_some_and(|(token, other)| is_same_word(token, other))
+        };
+        is_same_token(&typed[index], other) && (!other.is_stop_word || [-1, 1].into_iter().any(has_same_neighbour))
+    })
+}
+
+/// Compares the words, and their signs, symbols, units, negations, neighbouring numbers and qualified words.
+fn is_same_token(token: &Token, other: &Token) -> bool {
+    let has_other_context = || {
+        if token.is_number() {
+            token.detached_sign != other.detached_sign
+                || token.has_other_sequence(other)
+                || is_misplaced(token, other)
+                || (!token.unit.is_empty() && token.unit != other.unit)
+        } else {
+            (token.detached_sign.is_some() && token.detached_sign != other.detached_sign)
+                || (token.is_letter() && !other.is_letter())
+        }
+    };
+    is_same_word(token, other)
+        && !has_other_context()
         && token.fraction == other.fraction
         && !token.label.conflicts_with(&other.label)
         && token.is_negated == other.is_negated
-        && token.has_same_signs(other)
+        && (have_equivalent_signs(token, other) || adds_name_hyphen(token, other))
 }
 
-fn has_same_word((token, stem): &StemmedToken, (other, other_stem): &StemmedToken) -> bool {
+fn is_same_word(token: &Token, other: &Token) -> bool {
     let (text, other_text) = (&*token.text, &*other.text);
-    if text == other_text || other.unelided_text.as_deref() == Some(text) {
-        true
-    } else if token.is_literal() || other.is_literal() {
-        false
-    } else if text.is_ascii() {
-        stem == other_stem && !differ_in_adjective_suffix(text, other_text)
-    } else {
-        // Where a script attaches words to each other, one ends before any syllable.
-        let text = strip_article(text).unwrap_or(text);
-        let starts_word = |word: &str| {
-            word.strip_prefix(text).is_some_and(|remainder| remainder.chars().next().is_none_or(starts_syllable))
-        };
-        starts_word(other_text) || list_inner_words(other_text).any(starts_word)
-    }
+    text == other_text
+        || other.unelided_text.as_deref() == Some(text)
+        || token.has_same_unit_symbol(other)
+        || (!token.is_literal()
+            && !other.is_literal()
+            && (is_plural_of(text, other_text)
+                || is_plural_of(other_text, text)
+                || strip_article(text).unwrap_or(text) == strip_article(other_text).unwrap_or(other_text)))
+}
+
+/// Knows only the regular English plurals. A possessive has the same letters.
+fn is_plural_of(plural: &str, singular: &str) -> bool {
+    singular.len() >= MIN_SINGULAR_BYTES
+        && match plural.strip_prefix(singular) {
+            Some("s") => !singular.ends_with('s'),
+            Some("es") => singular.ends_with(['s', 'x', 'z', 'h', 'o']),
+            Some(_) => false,
+            None => singular.strip_suffix('y').is_some_and(|root| plural.strip_prefix(root) == Some("ies")),
+        }
 }

@@ -1,5 +1,5 @@
 //! Words inside a word: after an attached article, in a script without spaces, or in a code such as `hba1c`. A change
-//! here needs a new [`crate::parameters::INDEX_REVISION`].
+//! to their boundaries needs a new [`crate::parameters::INDEX_REVISION`].
 
 /// Longer words with digits are identifiers, whose parts nobody types.
 const MAX_CODE_BYTES: usize = 12;
@@ -8,6 +8,10 @@ const MAX_CODE_BYTES: usize = 12;
 const ARABIC_PREFIXES: [&str; 12] = ["ال", "لل", "وال", "بال", "كال", "فال", "ولل", "وبال", "و", "ب", "ل", "ف"];
 /// Hebrew attaches up to three of these.
 const HEBREW_PREFIX_LETTERS: [char; 7] = ['ו', 'ש', 'ב', 'כ', 'ל', 'מ', 'ה'];
+
+/// Words for "not" that attach to the next word: Korean (decomposed), Thai, Lao and Khmer.
+const ATTACHED_NEGATIONS: [&str; 8] =
+    ["\u{1107}\u{1175}", "\u{1107}\u{116E}\u{11AF}", "\u{1106}\u{116E}", "\u{1106}\u{1175}", "ไม่", "ห้าม", "ບໍ່", "មិន"];
 
 /// Returns each proper suffix of the folded `word` at which another word may start. All satisfy [`can_be_inner_word`].
 pub(crate) fn list_inner_words(word: &str) -> impl Iterator<Item = &str> {
@@ -26,6 +30,12 @@ pub(crate) fn can_be_inner_word(word: &str) -> bool {
 /// Returns whether the typed `word` starts inside `other`.
 pub(crate) fn has_inner_word(other: &str, word: &str) -> bool {
     can_be_inner_word(word) && other.contains(word) && list_inner_words(other).any(|suffix| suffix.starts_with(word))
+}
+
+/// Returns whether a negation is attached before every occurrence of the typed `word` inside `other`.
+pub(crate) fn has_negated_inner_word(other: &str, word: &str) -> bool {
+    let is_negated = |prefix: &str| ATTACHED_NEGATIONS.iter().any(|negation| prefix.ends_with(negation));
+    other.match_indices(word).all(|(offset, _)| is_negated(&other[..offset]))
 }
 
 /// Returns `word` without the Arabic article and what precedes it, if it has one.

@@ -1,7 +1,7 @@
-//! How closely one token of a record matches one typed token. It orders the hits; [`crate::exactness`] sets their flag.
+//! How closely one token of a record matches one typed token. It orders the hits of one [`crate::exactness`].
 
 use crate::connectors::{differ_at_most_in_dose_hyphen, follow_same_word, has_name_hyphen, is_misplaced};
-use crate::inner_words::{can_be_inner_word, has_inner_word, list_inner_words, strip_article};
+use crate::inner_words::{can_be_inner_word, has_inner_word, has_negated_inner_word, list_inner_words, strip_article};
 use crate::notation::{continues_number, is_digit, join_digit_groups};
 use crate::query::{INNER_QUALITY, KNOWN_WORD_FACTOR, PREFIX_QUALITY, QueryWord, get_correction_quality};
 use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_single_character_word};
@@ -40,7 +40,7 @@ pub(crate) fn are_equal(typed: &[Token], title: &[Token]) -> bool {
     typed.len() == title.len() && typed.iter().zip(title).all(is_equal)
 }
 
-fn have_equivalent_signs(token: &Token, other: &Token) -> bool {
+pub(crate) fn have_equivalent_signs(token: &Token, other: &Token) -> bool {
     token.has_same_signs(other) || differ_at_most_in_dose_hyphen(token, other)
 }
 
@@ -52,6 +52,7 @@ pub(crate) fn adds_name_hyphen(token: &Token, other: &Token) -> bool {
 /// Returns the best grade that the signs and units of the typed `token` and of `other` allow.
 pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
     let sign_grade = match (token.get_sign(), other.get_sign()) {
+        _ if token.spelled_sign.is_some() || other.spelled_sign.is_some() => grade_spelled_signs(token, other),
         _ if have_equivalent_signs(token, other) => Grade::Whole,
         _ if token.symbols != other.symbols && !token.symbols.is_empty() && !other.symbols.is_empty() => {
             Grade::Contradicted
@@ -76,6 +77,20 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
         _ => Grade::Contradicted,
     };
     sign_grade.min(unit_grade)
+}
+
+/// Compares two numbers, of which at least one has a word for its sign. "Over" stands for both `>` and `≥`.
+fn grade_spelled_signs(token: &Token, other: &Token) -> Grade {
+    let get_direction = |token: &Token| match token.get_sign().or(token.spelled_sign) {
+        Some('≥') => Some('>'),
+        Some('≤') => Some('<'),
+        sign => sign,
+    };
+    match get_direction(token) {
+        Some(sign) => grade_possible_sign(sign, get_direction(other)),
+        None if other.spelled_sign == Some('-') => Grade::Respelled,
+        None => Grade::Whole,
+    }
 }
 
 /// Compares the `sign` that is attached on one side with what the other side has in its place.
@@ -118,7 +133,7 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     if word.signed_words.iter().any(|(text, sign)| *text == other.text && Some(*sign) == other.get_sign()) {
         return (1.0, Grade::Whole);
     }
-    let (quality, grade) = if token.text == other.text {
+    let (quality, grade) = if token.text == other.text || token.has_same_unit_symbol(other) {
         match token.has_other_sequence(other) {
             _ if token.fraction != other.fraction => (PREFIX_QUALITY, Grade::Approximate),
             false if token.label.conflicts_with(&other.label) || is_misplaced(token, other) => {
@@ -164,7 +179,10 @@ fn compare_literals(token: &Token, other: &Token) -> (f32, Grade) {
         return (0.0, Grade::Approximate);
     }
     let is_respelled = if token.is_number() {
+        // `250/5` is "250 mg/5 ml" without its units.
+        let denominator = other.unit.split_once('/').map(|(_, unit)| unit.trim_end_matches(char::is_alphabetic));
         other.is_number() && have_same_digits(&[token], &[other])
+            || denominator.is_some_and(|denominator| text.split_once('/') == Some((&other.text, denominator)))
     } else {
         text.contains('.') != other.text.contains('.') && text.replace('.', "") == other.text.replace('.', "")
     };
@@ -187,7 +205,7 @@ fn compare_literals(token: &Token, other: &Token) -> (f32, Grade) {
 }
 
 /// Returns whether one word is the other with `-ic`. The stemmer joins them, but nicotinic acid is not nicotine.
-pub(crate) fn differ_in_adjective_suffix(word: &str, other: &str) -> bool {
+fn differ_in_adjective_suffix(word: &str, other: &str) -> bool {
     let is_adjective_of =
         |adjective: &str, noun: &str| adjective.strip_suffix("ic") == Some(noun.trim_end_matches('e'));
     is_adjective_of(word, other) || is_adjective_of(other, word)
@@ -210,6 +228,9 @@ fn compare_words(word: &QueryWord, other: &str, other_stem: &str) -> (f32, Grade
     let is_derived = shared_bytes >= 5 && shared_bytes + 1 >= word.stem.len().min(other_stem.len());
     let is_prefix = other.starts_with(text) || other.starts_with(bare_text);
     let is_inner = has_inner_word(other, bare_text);
+    if is_inner && !is_prefix && has_negated_inner_word(other, bare_text) {
+        return (INNER_QUALITY * MISMATCH_QUALITY, Grade::Contradicted);
+    }
     let mut quality: f32 = if is_derived { 0.6 } else { 0.0 };
     if is_prefix {
         quality = quality.max(PREFIX_QUALITY * factor);

@@ -19,6 +19,18 @@ const UNITS: [&str; 22] = [
     "мкг", "мл", "مل", "ملغ",
 ];
 
+/// Symbols of [`UNITS`], each with its names in the singular. The index keeps a name as it is written.
+const UNIT_NAMES: [(&str, &str); 8] = [
+    ("g", "gram gramme gramo"),
+    ("kg", "kilo kilogram kilogramme kilogramo"),
+    ("l", "liter litre litro"),
+    ("mcg", "microgram microgramme microgramo"),
+    ("mg", "miligramo milligram milligramme"),
+    ("ml", "mililitro milliliter millilitre"),
+    ("mmol", "milimol millimole"),
+    ("ng", "nanogram nanogramme nanogramo"),
+];
+
 /// The symbols of [`UNITS`] that measure no dose. A difference in them is often negative.
 const NON_DOSE_UNITS: [&str; 4] = ["kg", "km", "kms", "mmol"];
 
@@ -100,6 +112,23 @@ fn normalize_character(character: char) -> Option<char> {
 /// Returns the usual symbol of the unit that the folded `word` is.
 pub(crate) fn parse_unit(word: &str) -> Option<&'static str> {
     if matches!(word, "ug" | "μg") { Some("mcg") } else { UNITS.into_iter().find(|&unit| unit == word) }
+}
+
+/// Returns the symbol of the unit that the folded `word` names in English or Spanish.
+pub(crate) fn parse_unit_name(word: &str) -> Option<&'static str> {
+    let name = word.strip_suffix('s').unwrap_or(word);
+    UNIT_NAMES.into_iter().find(|(_, names)| names.split(' ').any(|other| other == name)).map(|(symbol, _)| symbol)
+}
+
+/// Returns the sign that the folded `word` names before a number.
+pub(crate) fn parse_sign_name(word: &str) -> Option<char> {
+    match word {
+        "minus" => Some('-'),
+        "plus" => Some('+'),
+        "above" | "more" | "older" | "over" => Some('>'),
+        "below" | "less" | "under" | "younger" => Some('<'),
+        _ => None,
+    }
 }
 
 /// Returns whether a number is a dose, from its `unit` and the text `following` it.

@@ -36,8 +36,6 @@ pub(crate) struct ReplacedTerm {
     pub text: String,
     /// Whether it has content words besides the meanings.
     pub has_other_words: bool,
-    /// Whether the term has the words of the phrase, but not the phrase itself. No hit is exact for such a meaning.
-    pub is_reordered: bool,
 }
 
 /// Letters that some keyboards type for an apostrophe.
@@ -253,7 +251,7 @@ impl<'a> PhraseTable<'a> {
         if copied_end == 0 {
             return self.replace_reordered_phrase(normalized, tokens);
         }
-        Some(ReplacedTerm { text: replaced + &normalized[copied_end..], has_other_words, is_reordered: false })
+        Some(ReplacedTerm { text: replaced + &normalized[copied_end..], has_other_words })
     }
 
     /// Returns each phrase whose words `tokens` have in any order, with the index of its rule and its tokens.
@@ -273,7 +271,6 @@ impl<'a> PhraseTable<'a> {
         Some(ReplacedTerm {
             text: [&normalized[..start], &self.rules[rule_index].text, &normalized[end..]].join(" "),
             has_other_words: tokens[..range.start].iter().chain(&tokens[range.end..]).any(|token| !token.is_stop_word),
-            is_reordered: true,
         })
     }
 }

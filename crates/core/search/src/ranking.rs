@@ -3,13 +3,17 @@
 use crate::connectors::follow_same_word;
 use crate::coverage::Coverage;
 use crate::designations::count_designations;
+use crate::exactness::{Exactness, grade_exactness};
 use crate::inner_words::{has_inner_word, strip_article};
+use crate::labels::compare_letter;
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH, LAY_STRENGTHS};
 use crate::matching::{
     Grade, STEM_QUALITY, adds_name_hyphen, are_equal, compare_tokens, grade_signs, have_same_digits,
 };
 use crate::notation::continues_number;
-use crate::query::{ListChoice, MAX_WORD_COUNT, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
+use crate::query::{
+    ListChoice, MAX_COMPARED_TOKEN_COUNT, MAX_WORD_COUNT, PREFIX_QUALITY, Query, QueryWord, normalize_spelling,
+};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, stem_word};
 use crate::token::{Token, select_content_tokens, split_tokens};
@@ -21,6 +25,10 @@ pub(crate) const EXACT_TITLE_BONUS: f32 = 4.0;
 
 /// However long, a title with all of several words precedes the titles that match some of them weakly.
 const FULL_MATCH_SCORE: f32 = 0.35;
+
+/// Multiplies the score of a title that has the term's content words in a row, if there are at least this many.
+const RUN_FACTOR: f32 = 1.2;
+const MIN_RUN_WORD_COUNT: usize = 3;
 
 /// The quality of a match with the initials of title words, if the record's text does not use that abbreviation.
 const INITIALS_QUALITY: f32 = 0.5;
@@ -36,6 +44,10 @@ pub(crate) struct Candidate<'a> {
 
 pub(crate) struct Rating {
     pub score: f32,
+    /// For the term as typed. A synonym never raises it.
+    pub exactness: Exactness,
+    /// The sets of the typed letters that the title has after the typed word, and in whose place it has another letter.
+    letters: (u64, u64),
     /// The first content word of the title, and the set of the query's words that the title matches.
     pub match_pattern: (String, u16),
     /// Hits so far with the same `match_pattern`.
@@ -61,9 +73,13 @@ pub(crate) struct Rating {
 }
 
 impl Rating {
-    /// See [`Coverage::precedes`].
+    /// Returns whether this record has the typed letter where `other` has another, or else [`Coverage::precedes`].
     pub fn precedes(&self, other: &Self) -> bool {
-        self.coverages[other.query_index].precedes(&other.coverages[other.query_index])
+        match (self.letters, other.letters) {
+            ((same_letters, 0), (_, other_letters)) if same_letters & other_letters != 0 => true,
+            ((_, 1..), (_, 0)) => false,
+            _ => self.coverages[other.query_index].precedes(&other.coverages[other.query_index]),
+        }
     }
 
     /// Returns whether the record has a correction, another sign or another number in place of a word of the term.
@@ -175,6 +191,10 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let is_title_pair = |pair: &&[Token]| all_title_tokens.windows(2).any(|other| are_equal(pair, other));
     let typed_pairs = query.all_tokens.windows(2).take(2 * MAX_WORD_COUNT);
     score *= 1.0 + 0.05 * typed_pairs.filter(is_title_pair).count().min(3) as f32;
+    let typed_words = Vec::from_iter(query.words.iter().map(|word| &*word.token.text));
+    if typed_words.len() >= MIN_RUN_WORD_COUNT && title_words.windows(typed_words.len()).any(|run| run == typed_words) {
+        score *= RUN_FACTOR;
+    }
     if query.words.len() > 1 && matcher.query_matches.iter().all(|word| word.title_quality >= STEM_QUALITY) {
         score = score.max(FULL_MATCH_SCORE + 0.1 * score);
     }
@@ -197,8 +217,23 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let match_pattern = (matcher.title_stems.into_iter().next().unwrap_or_default(), matched_words);
     let has_stop_word =
         query.find_stop_word().is_some_and(|word| all_title_tokens.iter().any(|token| token.text == word));
+    let keywords = [candidate.entry.keywords].into_iter().chain(candidate.other_keywords.iter().copied());
+    let may_be_exact = is_exact || matcher.query_matches.iter().all(|word_match| word_match.grade >= Grade::Respelled);
+    let exactness = if may_be_exact {
+        grade_exactness(&query.all_tokens, &all_title_tokens, keywords)
+    } else {
+        Exactness::default()
+    };
+    let collect_letters = |is_same: bool| {
+        let indexes = 0..query.all_tokens.len().min(MAX_COMPARED_TOKEN_COUNT);
+        let indexes =
+            indexes.filter(|&index| compare_letter(&query.all_tokens, index, &all_title_tokens) == Some(is_same));
+        indexes.fold(0, |set, index| set | 1 << index)
+    };
     Rating {
         score,
+        exactness,
+        letters: (collect_letters(true), collect_letters(false)),
         match_pattern,
         repeat_count: 0,
         predecessor_count: 0,

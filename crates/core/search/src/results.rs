@@ -20,8 +20,8 @@ pub struct SearchResults {
     pub hits: Vec<SearchHit>,
     /// Whether `hits` has every title in the table that matches all words of the term.
     pub is_exhaustive: bool,
-    /// Whether the first hit is no pin and no exact match. An exact match has every typed token in its title or
-    /// keywords, with the same sign, and negated only as typed. Unless `is_exhaustive`, one may still exist.
+    /// Whether the first hit is no pin and no exact match. An exact match has the typed tokens themselves in its title
+    /// or keywords, and in a row if a number, a sign, a letter or a negation is involved. Unless `is_exhaustive`, one may still exist.
     pub is_approximate: bool,
     /// Whether no hit has all words of the term, and the first matches less than half of it, so that none may be on its
     /// subject.

@@ -3,7 +3,6 @@
 use crate::editor_scopes::EditorScopes;
 use crate::entry_codec::{decode_entries, list_coded_words};
 use crate::error::IndexError;
-use crate::exactness::is_exact_match;
 use crate::filter::SearchFilter;
 use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
 use crate::parameters::{INDEX_REVISION, LOOKUP_COUNT};
@@ -28,8 +27,6 @@ pub struct Search {
     query: Query,
     /// The term with the owner's synonyms replaced, if it has any.
     synonym_query: Option<Query>,
-    /// See [`crate::phrases::ReplacedTerm::is_reordered`].
-    is_synonym_reordered: bool,
     /// More of the term than `query` has.
     pinned_term: String,
     keys: Vec<ListKey>,
@@ -63,8 +60,7 @@ impl Search {
             keys.truncate(query.count_chosen_lists(vocabulary));
         }
         keys.resize(vocabulary.get_lookup_count(), query.title_list_key.clone());
-        let is_synonym_reordered = replaced_term.is_some_and(|term| term.is_reordered);
-        Self { query, synonym_query, is_synonym_reordered, pinned_term: select_pinned_text(term), keys }
+        Self { query, synonym_query, pinned_term: select_pinned_text(term), keys }
     }
 
     /// Returns [`Vocabulary::get_lookup_count`] keys. All must be looked up, duplicates included.
@@ -117,18 +113,11 @@ impl Search {
         for ((_, rating), (_, synonym_rating)) in best_ratings.iter_mut().zip(ratings.flatten()) {
             rating.add_synonym_rating(synonym_rating);
         }
-        let is_exact = |entry: Entry| {
-            let postings = lists.iter().flat_map(|(_, postings)| postings).filter(|(other, _)| other.key == entry.key);
-            let texts = Vec::from_iter(postings.map(|(other, _)| other.keywords).chain([entry.title]));
-            let mut exact_queries = queries().take(if self.is_synonym_reordered { 1 } else { 2 });
-            exact_queries.any(|query| is_exact_match(&query.all_tokens, &texts))
-        };
         let mut results = select_hits(
             best_ratings,
             &vocabulary.extension.rules.find_pins(&self.pinned_term),
             vocabulary.get_scopes(),
             &filter.prefer,
-            is_exact,
         );
         results.is_exhaustive &= has_all_entries
             && !vocabulary.parameters.has_unindexed_records

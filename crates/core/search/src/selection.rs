@@ -42,7 +42,7 @@ fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorSco
         let comparable = best_scores.iter().filter(|(other_ids, _)| other_ids.iter().all(|id| scope_ids.contains(id)));
         let score_floor = if rating.has_all_names || rating.has_lay_word { 0.0 } else { MIN_SCORE };
         let min_score = comparable.map(|(_, best_score)| MIN_SCORE_RATIO * best_score).fold(score_floor, f32::max);
-        rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score
+        rating.exactness.is_exact || rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score
     };
     let strong_ratings = Vec::from_iter(ratings.iter().filter(|item| is_strong(item)).map(|(_, rating)| rating));
     // A similar drug or dose is not listed without the typed one.
@@ -72,7 +72,6 @@ pub(crate) fn select_hits(
     pins: &[(&str, &str)],
     scopes: &EditorScopes,
     preferred_keys: &KeySelection,
-    is_exact: impl Fn(Entry) -> bool,
 ) -> SearchResults {
     remove_weak_candidates(&mut ratings, scopes);
     for (_, rating) in ratings.iter_mut().filter(|(entry, _)| !preferred_keys.contains_key(entry.key)) {
@@ -96,6 +95,7 @@ pub(crate) fn select_hits(
         let get_score = |(_, rating): &(_, Rating)| {
             let bonus_count = if rating.has_all_words_in_title { 1 + u8::from(rating.has_stop_word) } else { 0 };
             (
+                rating.exactness.order,
                 rating.predecessor_count == 0 && !(awaits_complete_hit && rating.has_substitute()),
                 rating.score + bonus * f32::from(bonus_count),
             )
@@ -126,8 +126,10 @@ pub(crate) fn select_hits(
     }));
     let has_complete_hit = listed.iter().any(|(_, rating)| rating.has_all_words);
     let first_share = listed.first().map(|(_, rating)| rating.query_share);
-    let is_exhaustive = omitted.iter().all(|(_, rating)| !rating.has_all_words_in_title);
-    let is_approximate = pins.is_empty() && listed.first().is_some_and(|(entry, _)| !is_exact(*entry));
+    let is_approximate = pins.is_empty() && listed.first().is_some_and(|(_, rating)| !rating.exactness.is_exact);
+    // Together, the two flags say that the table has no exact match.
+    let is_exhaustive = omitted.iter().all(|(_, rating)| !rating.has_all_words_in_title)
+        && !(is_approximate && ordered.iter().any(|(_, rating)| rating.exactness.is_exact));
     let is_weak = is_approximate && !has_complete_hit && first_share < Some(MIN_STRONG_SHARE);
     SearchResults { hits, is_exhaustive, is_approximate, is_weak }
 }

@@ -2,13 +2,12 @@
 //! token's text needs a new [`crate::parameters::INDEX_REVISION`].
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use crate::boundaries::{is_hyphenated, is_unspaced_script, list_word_spans};
-use crate::labels::{Label, LabelKey};
+use crate::labels::{Label, assign_labels};
 use crate::notation::{
     format_roman_numeral, is_digit, is_dose, is_symbol, join_digit_groups, normalize_characters, normalize_decimal,
-    parse_roman_numeral, parse_unit,
+    parse_roman_numeral, parse_sign_name, parse_unit, parse_unit_name,
 };
 use crate::text::{fold_word, is_single_character_word, is_stop_word, split_words};
 
@@ -60,6 +59,10 @@ pub(crate) struct Token {
     pub later_sign: Option<char>,
     /// What follows a number: `mg`, `%`, or the concentration `mg/5ml`. A unit's symbol is also a token by itself.
     pub unit: String,
+    /// The symbol of the unit that this token is or names, if it follows a number.
+    pub unit_symbol: Option<&'static str>,
+    /// The sign that the words before this number name: "minus", "over". It orders approximate hits only.
+    pub spelled_sign: Option<char>,
     /// The `text` of the number before this number, if at most stop words are between them.
     pub previous_number: Option<String>,
     /// Whether only spaces and punctuation are between them, as in "0, 3" and "0. 5".
@@ -92,6 +95,17 @@ impl Token {
     /// Returns whether it has a digit or a sign. It then has no stem, completion or correction.
     pub fn is_literal(&self) -> bool {
         self.has_digit() || !self.trailing_sign.is_empty()
+    }
+
+    /// Returns whether it is one letter of the alphabet, and neither the article nor a unit.
+    pub fn is_letter(&self) -> bool {
+        matches!(self.text.as_bytes(), [b'a'..=b'z'])
+            && (self.is_uppercase || !self.is_stop_word)
+            && self.unit_symbol.is_none()
+    }
+
+    pub fn has_same_unit_symbol(&self, other: &Self) -> bool {
+        self.unit_symbol.is_some() && self.unit_symbol == other.unit_symbol
     }
 
     /// Returns whether it has several index words.
@@ -183,6 +197,8 @@ pub(crate) fn split_normalized_tokens(text: &str) -> Vec<Token> {
             link_tokens(text, previous, &mut token);
         }
         if token.is_number() {
+            let word = tokens.iter().rev().take(2).find(|word| word.text != "than");
+            token.spelled_sign = word.and_then(|word| parse_sign_name(&word.text));
             if let Some(index) = tokens.iter().rposition(|previous| !previous.is_stop_word) {
                 token.previous_number = tokens[index].is_number().then(|| tokens[index].text.clone());
                 // Each piece of the keywords is a line, and the line before it can be of another keyword.
@@ -321,6 +337,8 @@ fn link_tokens(text: &str, previous: &mut Token, token: &mut Token) {
         let is_proper_fraction =
             matches!(token.text.as_bytes(), [numerator, b'/', denominator] if numerator < denominator);
         previous.fraction = (separator == " " && is_proper_fraction).then(|| token.text.clone());
+    } else if previous.is_number() && text[previous.span.end..token.span.start].trim_matches(' ').is_empty() {
+        token.unit_symbol = parse_unit(&token.text).or_else(|| parse_unit_name(&token.text));
     } else if separator == "'" && !token.is_number() {
         token.unelided_text = Some([previous.unelided_text.as_ref().unwrap_or(&previous.text), &*token.text].concat());
         previous.is_stop_word |= previous.text.len() <= MAX_ELIDED_STOP_WORD_BYTES && !previous.is_literal();
@@ -331,11 +349,11 @@ fn link_tokens(text: &str, previous: &mut Token, token: &mut Token) {
 fn read_unit(text: &str, tokens: &[Token]) -> String {
     let get_separator =
         |index: usize| Some(text[tokens[index - 1].span.end..tokens.get(index)?.span.start].trim_matches(' '));
-    let get_unit = |index: usize| parse_unit(&tokens.get(index)?.text);
+    let get_unit = |index: usize| tokens.get(index)?.unit_symbol;
     if text[tokens[0].span.end..].trim_start().starts_with('%') {
         return "%".to_owned();
     }
-    let Some(unit) = get_unit(1).filter(|_| get_separator(1) == Some("")) else { return String::new() };
+    let Some(unit) = tokens.get(1).and_then(|token| token.unit_symbol) else { return String::new() };
     if get_separator(2) != Some("/") {
         return unit.to_owned();
     }
@@ -346,43 +364,8 @@ fn read_unit(text: &str, tokens: &[Token]) -> String {
     }
 }
 
-/// Sets the label of each qualifier among the `tokens` of the normalised `text`. Their units must be set.
-fn assign_labels(text: &str, tokens: &mut [Token]) {
-    let is_qualifier = |token: &Token| token.is_number() || parse_sign_word(&token.text).is_some();
-    let (mut keys, mut word_index, mut number_index) = (Vec::new(), None::<usize>, None::<usize>);
-    for index in 0..tokens.len() {
-        let token = &tokens[index];
-        if !is_qualifier(token) {
-            let is_unit = number_index.is_some_and(|number| number + 1 == index && !tokens[number].unit.is_empty());
-            if !token.is_stop_word && !is_unit {
-                (word_index, number_index) = (Some(index), None);
-            }
-            continue;
-        }
-        // The numbers of "5 mg or 10 mg" qualify one word. The second of "U-100 500 units" or "50 mg 100 tablets" does not.
-        if token.is_number() && number_index.replace(index).is_some() && !token.continues_numbers {
-            let previous = &tokens[index - 1];
-            let has_only_spaces = text[previous.span.end..token.span.start].trim().is_empty();
-            word_index.take_if(|_| has_only_spaces && !previous.is_stop_word);
-        }
-        let key = word_index.map(|word| (token.is_number(), spell_name(&tokens[..=word])));
-        let next =
-            tokens.get(index + 1).filter(|next| token.unit.is_empty() && !next.is_stop_word && !next.is_number());
-        keys.extend(key.clone());
-        tokens[index].label = Label { key, next_word: next.map(|next| next.text.clone()), text_keys: None };
-    }
-    if !keys.is_empty() {
-        keys.sort_unstable();
-        let keys = Arc::<[LabelKey]>::from(keys);
-        tokens
-            .iter_mut()
-            .filter(|token| is_qualifier(token))
-            .for_each(|token| token.label.text_keys = Some(keys.clone()));
-    }
-}
-
 /// Returns the last of `tokens`. Where each character is a token, one says too little, so it returns the last two.
-fn spell_name(tokens: &[Token]) -> String {
+pub(crate) fn spell_name(tokens: &[Token]) -> String {
     let is_character = |token: &&Token| token.text.starts_with(is_single_character_word);
     let token_count = tokens.iter().rev().take(2).take_while(is_character).count().max(1);
     tokens[tokens.len() - token_count..].iter().map(|token| &*token.text).collect()

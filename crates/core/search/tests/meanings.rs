@@ -28,7 +28,7 @@ fn title_that_gives_the_typed_word_another_number_or_sign_is_neither_first_nor_e
             "amlodipine 5 mg benazepril 10 mg",
             "Amlodipine 5 mg and benazepril 10 mg capsules",
             "Amlodipine 10 mg benazepril 5 mg",
-            false,
+            true,
         ),
         ("warfarin 1 tablet", "Warfarin 1 tablet each evening with food", "Warfarin 1 1/2 tablet", false),
         ("warfarin 1 tablet", "Warfarin 1 tablet each evening with food", "Warfarin 1 ½ tablet", false),
@@ -39,17 +39,18 @@ fn title_that_gives_the_typed_word_another_number_or_sign_is_neither_first_nor_e
 }
 
 #[test]
-fn number_is_exact_in_a_list_after_other_words_or_before_the_typed_word() {
+fn number_in_a_list_or_after_other_words_is_found_and_approximate() {
     for (term, title) in [
         ("type 2 diabetes", "Diabetes of type 1 and 2"),
         ("amlodipine 10 mg", "Amlodipine 5 mg or 10 mg"),
         ("amlodipine 10 mg", "Amlodipine 5 mg, 10 mg"),
         ("paracetamol 500", "Paracetamol tablets 500 mg"),
         ("paracetamol 6 years", "Paracetamol 250 mg age 6 years"),
-        ("warfarin 1 1/2 tablet", "Warfarin 1 ½ tablet daily"),
     ] {
-        assert_first_hits(&[title], &[(term, title, false)]);
+        assert_first_hits(&[title], &[(term, title, true)]);
     }
+    let title = "Warfarin 1 ½ tablet daily";
+    assert_first_hits(&[title], &[("warfarin 1 1/2 tablet", title, false)]);
 }
 
 #[test]
@@ -152,8 +153,8 @@ fn hyphenated_name_follows_only_a_title_with_the_number_after_the_same_word() {
 fn dash_that_can_be_a_minus_sign_prefers_the_negative_number_after_another_word() {
     for (term, title, rival, is_approximate) in [
         ("保存-70度", "保存温度-70度 使用说明", "保存70度", true),
-        ("保存 -70度", "保存温度-70度 使用说明", "保存70度", false),
-        ("保存70度", "保存温度70度 使用说明", "保存-70度", false),
+        ("保存 -70度", "保存温度-70度 使用说明", "保存70度", true),
+        ("保存70度", "保存温度70度 使用说明", "保存-70度", true),
         ("碱剩余-5mmol/L", "碱剩余值-5mmol/L 的处理", "碱剩余5mmol/L", true),
         ("freezer-70 C", "Freezer temperature -70 C", "Freezer 70 C", true),
         ("华法林-1mg", "华法林-1mg 调整剂量的方法", "华法林+1mg", false),
@@ -165,9 +166,9 @@ fn dash_that_can_be_a_minus_sign_prefers_the_negative_number_after_another_word(
     }
 }
 
-/// This is a known issue. A letter before "rhesus" has two readings.
 #[test]
-fn title_with_every_typed_token_precedes_the_intended_one() {
+fn article_before_a_sign_is_no_blood_group() {
     let titles = ["Rhesus negative mother: anti-D injections", "Mother with blood group A rhesus negative"];
-    assert_first_hits(&titles, &[("I am a rhesus negative mother", titles[1], true)]);
+    assert_first_hits(&titles, &[("I am a rhesus negative mother", titles[0], true)]);
+    assert_first_hits(&titles, &[("I am a rhesus negative", titles[1], true)]);
 }
