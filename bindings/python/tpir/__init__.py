@@ -12,6 +12,7 @@ if TYPE_CHECKING:
         code: str
         reason: str
         retry_after_ms: int | None
+        late_result_id: int | None
 
     class InvalidUsageError(TpirError):
         reason: str

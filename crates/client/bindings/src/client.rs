@@ -8,6 +8,7 @@ use anyhow::{Context, anyhow};
 use tpir_client::{ClientConfig, ClientFactory, OUTDATED_CONFIG_MESSAGE};
 
 use crate::error::TpirError;
+use crate::late_results::LateResults;
 use crate::network_thread::NetworkThread;
 use crate::results::{LookupReply, SearchReply};
 
@@ -27,6 +28,7 @@ pub struct ClientOptions {
 pub struct Client {
     inner: tpir_client::Client,
     network_thread: NetworkThread,
+    late_results: LateResults,
 }
 
 #[uniffi::export]
@@ -56,15 +58,28 @@ impl Client {
     #[uniffi::method(default(min_version = 0))]
     pub fn get(&self, key: String, min_version: u64) -> Result<LookupReply, TpirError> {
         let client = self.inner.clone();
-        self.network_thread
-            .run_task(async move { Ok(client.get_converted(key, min_version, LookupReply::from_outcome).await?) })
+        let run_lookup = async move { Ok(client.get_converted(key, min_version, LookupReply::from_outcome).await) };
+        self.network_thread.run_task(run_lookup)?.map_err(|refusal| self.late_results.convert_error(refusal.into()))
     }
 
     /// Privately searches the titles. The number and timing of its lookups do not depend on `term`.
     pub fn search(&self, term: String) -> Result<SearchReply, TpirError> {
         let client = self.inner.clone();
-        self.network_thread
-            .run_task(async move { Ok(client.search_converted(&term, SearchReply::from_results).await?) })
+        let run_search = async move { Ok(client.search_converted(&term, SearchReply::from_results).await) };
+        self.network_thread.run_task(run_search)?.map_err(|error| self.late_results.convert_error(error))
+    }
+
+    /// Returns the record of a `get` that was refused with `late_result_id`, and makes no request. It works once, within
+    /// 30 s and before any later version has been returned. Its duration depends on the key.
+    pub fn wait_for_record(&self, late_result_id: u64) -> Result<LookupReply, TpirError> {
+        let (client, late_result) = (self.inner.clone(), self.late_results.take_result(late_result_id)?);
+        self.network_thread.run_task(async move { Ok(client.wait_for_record(&late_result).await?) })
+    }
+
+    /// Like `wait_for_record`, for a `search`.
+    pub fn wait_for_search(&self, late_result_id: u64) -> Result<SearchReply, TpirError> {
+        let (client, late_result) = (self.inner.clone(), self.late_results.take_result(late_result_id)?);
+        self.network_thread.run_task(async move { Ok(client.wait_for_search(&late_result).await?) })
     }
 
     /// Blocks until no request is outstanding. Call it before the process exits, which would cancel them.
@@ -106,6 +121,10 @@ impl Client {
         };
         let inner = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
         let network_thread = NetworkThread::start(inner.clone()).context("cannot start the network thread");
-        Ok(Self { network_thread: network_thread.map_err(TpirError::from_usage_error)?, inner })
+        Ok(Self {
+            network_thread: network_thread.map_err(TpirError::from_usage_error)?,
+            inner,
+            late_results: LateResults::default(),
+        })
     }
 }

@@ -6,9 +6,10 @@ use tpir_client::{ClientError, Refusal, RefusalReason, SearchError};
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum TpirError {
     /// A lookup or search ended without a verified result. `code` is stable, such as `overloaded` or `timed_out`.
-    /// `retry_after_ms` is present if the operators are busy or unreachable.
+    /// `retry_after_ms` is present if the operators are busy or unreachable. `late_result_id` is present if only the
+    /// decoding of the result was late: pass it to `wait_for_record` or `wait_for_search` instead of repeating the call.
     #[error("{reason}")]
-    Refused { code: String, reason: String, retry_after_ms: Option<u64> },
+    Refused { code: String, reason: String, retry_after_ms: Option<u64>, late_result_id: Option<u64> },
     /// The configuration or an option is invalid, or the client belongs to another process.
     #[error("{reason}")]
     InvalidUsage { reason: String },
@@ -27,7 +28,12 @@ impl TpirError {
 impl From<Refusal> for TpirError {
     fn from(refusal: Refusal) -> Self {
         let retry_after_ms = refusal.retry_after.map(|duration| duration.as_millis() as u64);
-        Self::Refused { code: refusal.reason.get_code().into(), reason: refusal.to_string(), retry_after_ms }
+        Self::Refused {
+            code: refusal.reason.get_code().into(),
+            reason: refusal.to_string(),
+            retry_after_ms,
+            late_result_id: None,
+        }
     }
 }
 

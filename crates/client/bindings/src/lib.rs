@@ -4,6 +4,7 @@
 
 mod client;
 mod error;
+mod late_results;
 mod network_thread;
 mod results;
 

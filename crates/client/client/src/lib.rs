@@ -12,8 +12,8 @@ pub mod sans_io;
 
 #[cfg(feature = "native")]
 pub use native::{
-    Client, ClientError, ClientFactory, ClientOptions, FetchedSearch, HttpTransport, PinnedReader, Transport,
-    TransportReply,
+    Client, ClientError, ClientFactory, ClientOptions, FetchedSearch, HttpTransport, LateResult, PinnedReader,
+    Transport, TransportReply,
 };
 pub use outcome::{OUTDATED_CONFIG_MESSAGE, Outcome, Refusal, RefusalReason};
 pub use sans_io::{EndpointPolicy, FetchedRow, SearchError, Trust};

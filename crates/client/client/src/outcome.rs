@@ -56,12 +56,22 @@ pub struct Refusal {
     /// How long to wait before another lookup, if the operators are busy or unreachable. It is random, so that refused
     /// readers do not all return at once.
     pub retry_after: Option<Duration>,
+    /// Present if only the decoding of the result was late. Pass it to [`crate::Client::wait_for_record`] or
+    /// [`crate::Client::wait_for_search`] instead of repeating the operation, which would show operators the miss.
+    #[cfg(feature = "native")]
+    pub late_result: Option<crate::LateResult>,
 }
 
 impl Refusal {
     /// Returns a refusal without a `retry_after`.
     pub fn new(reason: RefusalReason, attempt_count: u32) -> Self {
-        Self { reason, attempt_count, retry_after: None }
+        Self {
+            reason,
+            attempt_count,
+            retry_after: None,
+            #[cfg(feature = "native")]
+            late_result: None,
+        }
     }
 }
 

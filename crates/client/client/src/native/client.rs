@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
-use super::decoder::{Budget, Decoder};
+use super::decoder::{Budget, Decoder, PendingOutput};
 use super::exchange::await_reply;
 use super::floor_file::FloorFile;
 use super::lookup_queue::{LookupQueue, QueueFull};
@@ -145,7 +145,7 @@ impl Client {
     ///
     /// It decodes the record on another thread and returns at a deadline that is the same for every key, so the time of
     /// the caller's next request or close does not show how long that took. A later record is refused with
-    /// [`RefusalReason::DecodingTimedOut`].
+    /// [`RefusalReason::DecodingTimedOut`], and [`Self::wait_for_record`] then returns it without another query.
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Outcome, Refusal> {
         self.get_with_min_version(key, 0).await
     }
@@ -177,10 +177,11 @@ impl Client {
         let _sampling = (!self.accepts_late_results).then(|| self.start_stall_sampling());
         let mut planner = self.get_state().reader.start_lookup(key, min_version, None, self.get_time());
         self.import_root_records().await?;
-        let mut result = None;
+        let (mut result, mut version) = (None, 0);
         while let (PlannerStep::FindRecord(row), permit) = self.run_planner_with_permit(&mut planner).await? {
             let (delay, max_value_bytes, overtaken_result) =
                 (row.compute_decoding_delay(), row.max_value_bytes(), result.take());
+            version = row.version();
             let decode_row = move |row: FetchedRow| {
                 // Freeing a record takes a time that depends on its size.
                 drop(overtaken_result);
@@ -188,13 +189,14 @@ impl Client {
             };
             result = if self.accepts_late_results {
                 drop(permit);
-                Some(run_with_margin(DECODING_MARGIN + delay, || decode_row(row)).await)
+                Some(Ok(run_with_margin(DECODING_MARGIN + delay, || decode_row(row)).await))
             } else {
                 let budget = Budget { timeout: DECODING_TIMEOUT + delay, work_duration: work_duration + delay };
-                self.run_hidden_work(budget, permit, || row.prepare_decoder(), decode_row).await
+                Some(self.run_hidden_work(budget, permit, || row.prepare_decoder(), decode_row).await)
             };
         }
-        result.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, planner.get_attempt_count()))?
+        let result = result.expect("a lookup returns only after a row has verified");
+        result.map_err(|output| self.create_late_refusal(output, version, planner.get_attempt_count()))?
     }
 
     /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
@@ -247,7 +249,7 @@ impl Client {
         permit: Option<OwnedSemaphorePermit>,
         prepare: impl FnOnce() -> P + Send + 'static,
         work: impl FnOnce(P) -> T + Send + 'static,
-    ) -> Option<T> {
+    ) -> Result<T, PendingOutput<T>> {
         let is_contended = self.get_state().reader.floor.is_contended(self.get_time());
         let stall_duration =
             if is_contended { Duration::ZERO } else { self.get_shared().stall_monitor.estimate_stall_duration() };
@@ -313,7 +315,7 @@ impl Client {
         }
     }
 
-    async fn persist_floor(&self, version: u64) -> Result<(), String> {
+    pub(super) async fn persist_floor(&self, version: u64) -> Result<(), String> {
         self.get_shared().save_root_record().await?;
         let state = self.get_state();
         if let Some(floor_file) = &state.floor_file {

@@ -57,9 +57,19 @@ struct Job {
     prepare: Box<dyn FnOnce() -> Work + Send>,
 }
 
+/// The output of work that has missed its deadline.
+pub(super) struct PendingOutput<T>(oneshot::Receiver<thread::Result<T>>);
+
+impl<T> PendingOutput<T> {
+    /// Returns `None` if no thread could start. The time of the return depends on the work.
+    pub(super) async fn wait_for_output(self) -> Option<T> {
+        Some(self.0.await.ok()?.unwrap_or_else(|panic| resume_unwind(panic)))
+    }
+}
+
 impl Decoder {
-    /// Runs `prepare`, which must not depend on a key, and then `work` on a new thread. Returns `None` if `work` is late,
-    /// or if no thread can start.
+    /// Runs `prepare`, which must not depend on a key, and then `work` on a new thread. Fails if `work` is late, or if no
+    /// thread can start.
     ///
     /// It returns after `budget.timeout`, however long `work` takes. The wait grows only with what precedes all work of
     /// the batch: a slow start, competition for the core, and the budgets of the jobs ahead. The end of `work` wakes no
@@ -69,7 +79,7 @@ impl Decoder {
         Budget { timeout, work_duration }: Budget,
         prepare: impl FnOnce() -> P + Send + 'static,
         work: impl FnOnce(P) -> T + Send + 'static,
-    ) -> Option<T> {
+    ) -> Result<T, PendingOutput<T>> {
         let (start_sender, mut start_receiver) = oneshot::channel();
         let (output_sender, mut output_receiver) = oneshot::channel();
         let prepare = Box::new(move || -> Work {
@@ -91,7 +101,12 @@ impl Decoder {
             }
         };
         sleep(timeout - check_interval + extension).await;
-        Some(output_receiver.try_recv().ok()?.unwrap_or_else(|panic| resume_unwind(panic)))
+        match output_receiver.try_recv() {
+            Ok(output) => Ok(output.unwrap_or_else(|panic| resume_unwind(panic))),
+            Err(TryRecvError::Empty) => Err(PendingOutput(output_receiver)),
+            // A receiver that has reported its closing must not be awaited.
+            Err(TryRecvError::Closed) => Err(PendingOutput(oneshot::channel().1)),
+        }
     }
 
     /// Starts a thread for the queued jobs, unless one is starting already.

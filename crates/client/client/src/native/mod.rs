@@ -7,6 +7,7 @@ mod exchange;
 mod factory;
 mod file_lock;
 mod floor_file;
+mod late_result;
 mod lookup_queue;
 mod pinned_reader;
 mod process_local;
@@ -20,6 +21,7 @@ mod worker;
 
 pub use client::Client;
 pub use factory::{ClientError, ClientFactory, ClientOptions};
+pub use late_result::LateResult;
 pub use pinned_reader::PinnedReader;
 pub use search::FetchedSearch;
 pub use transport::{HttpTransport, Transport, TransportReply};

@@ -12,7 +12,7 @@ use tpir_search::{SearchFilter, SearchResults, measure_round_delay};
 use super::decoder::Budget;
 use super::worker::{join_task, run_with_margin};
 use crate::sans_io::{PlannerStep, TitleSearch};
-use crate::{Client, FetchedRow, Refusal, RefusalReason, SearchError};
+use crate::{Client, FetchedRow, Refusal, SearchError};
 
 /// The verified rows of a search. Nothing has parsed them yet.
 pub struct FetchedSearch {
@@ -52,7 +52,8 @@ impl Client {
     /// Privately searches the titles of one version. The number and timing of its lookups do not depend on `term`.
     ///
     /// It returns one round delay after the last lookup, so the time of the caller's next request or close does not
-    /// show how long the ranking took. Work that misses its deadline ends in [`RefusalReason::DecodingTimedOut`].
+    /// show how long the ranking took. Work that misses its deadline ends in [`crate::RefusalReason::DecodingTimedOut`].
+    /// [`Self::wait_for_search`] then returns a late ranking without another query.
     pub async fn search(&self, term: &str) -> Result<SearchResults, SearchError> {
         self.search_converted(term, |results| results).await
     }
@@ -69,11 +70,12 @@ impl Client {
                 return run_with_margin(fetched.round_delay, move || fetched.rank_titles().map(convert)).await;
             }
             let FetchedSearch { term, public_page, rows, round_delay } = fetched;
+            let version = public_page.version();
             let rank_titles = move |search: Result<TitleSearch, _>| search?.rank_titles(&term, rows).map(convert);
             let results = self
                 .run_hidden_work(create_budget(round_delay), permit, || TitleSearch::new(public_page), rank_titles)
                 .await;
-            results.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, 0))?
+            results.map_err(|output| self.create_late_refusal(output, version, 0))?
         };
         self.run_search(term, rank_in_time).await?
     }
@@ -113,7 +115,7 @@ impl Client {
                             choose_keys,
                         )
                         .await;
-                    planner.handle_keys(keys.flatten(), self.get_time());
+                    planner.handle_keys(keys.ok().flatten(), self.get_time());
                 }
                 PlannerStep::RankTitles { public_page, rows } => {
                     output = Some(process_rows(FetchedSearch { term, public_page, rows, round_delay }, permit).await);

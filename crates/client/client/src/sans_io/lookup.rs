@@ -330,7 +330,7 @@ impl Lookup {
                 );
                 let min_delay = self.compute_rate_limit_delay(now).max(self.relay_retry_delay);
                 let retry_after = is_transient.then(|| min_delay + self.rng.random_range(RETRY_AFTER_RANGE));
-                self.finish(Err(Refusal { reason, attempt_count: self.attempt_count, retry_after }))
+                self.finish(Err(Refusal { retry_after, ..Refusal::new(reason, self.attempt_count) }))
             }
             phase => run_deferred_code(|| self.advance_direct_phase(phase, now))?,
         })

@@ -13,6 +13,7 @@ mod endpoints;
 mod failover;
 #[cfg(feature = "native")]
 mod floor_sharing;
+mod late_results;
 mod liars;
 mod load;
 #[cfg(feature = "native")]

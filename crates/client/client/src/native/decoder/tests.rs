@@ -29,7 +29,7 @@ fn block_thread_starts() -> mpsc::Sender<()> {
 async fn work_that_is_in_time_returns_at_the_deadline() {
     for timeout in [TIMEOUT, Duration::from_millis(25)] {
         let (started_at, budget) = (Instant::now(), Budget { timeout, ..BUDGET });
-        assert_eq!(Decoder::default().run_before_deadline(budget, || 1, |value| value + 1).await, Some(2));
+        assert_eq!(Decoder::default().run_before_deadline(budget, || 1, |value| value + 1).await.ok(), Some(2));
         assert_eq!(started_at.elapsed(), timeout);
     }
 }
@@ -39,7 +39,7 @@ fn a_thread_that_has_done_key_dependent_work_does_nothing_else() {
     create_runtime().block_on(async {
         let (decoder, get_thread_id) = (Decoder::default(), || thread::current().id());
         let run_work = || decoder.run_before_deadline(BUDGET, get_thread_id, move |_| get_thread_id());
-        let thread_ids = [run_work().await, run_work().await, spawn_blocking(get_thread_id).await.ok()];
+        let thread_ids = [run_work().await.ok(), run_work().await.ok(), spawn_blocking(get_thread_id).await.ok()];
         assert_eq!(HashSet::<_>::from_iter(thread_ids.map(Option::unwrap)).len(), 3);
     });
 }
@@ -54,7 +54,10 @@ fn a_backlog_of_jobs_shares_a_few_threads() {
             assert!(poll!(tokio::task::unconstrained(job)).is_pending());
         }
         drop(blocker);
-        assert_eq!(HashSet::<_>::from_iter(join_all(jobs).await.into_iter().map(Option::unwrap)).len(), 3);
+        assert_eq!(
+            HashSet::<_>::from_iter(join_all(jobs).await.into_iter().map(|output| output.ok().unwrap())).len(),
+            3
+        );
     });
 }
 
@@ -105,8 +108,8 @@ async fn a_panic_reaches_only_the_caller_of_its_job() {
         tokio::spawn(async move { decoder.run_before_deadline(BUDGET, || (), move |()| assert!(!has_panic)).await })
     };
     let (first, second) = tokio::join!(spawn_job(true), spawn_job(false));
-    assert!(first.unwrap_err().is_panic());
-    assert_eq!(second.unwrap(), Some(()));
+    assert!(first.is_err_and(|error| error.is_panic()));
+    assert_eq!(second.unwrap().ok(), Some(()));
 }
 
 #[tokio::test]
@@ -121,7 +124,7 @@ async fn a_thread_that_exits_late_does_not_make_its_output_late() {
     let (_sender, receiver) = mpsc::channel();
     let work = |()| EXIT_BLOCKER.set(Some(ExitBlocker(receiver)));
     let budget = Budget { timeout: Duration::from_secs(2), ..BUDGET };
-    assert_eq!(Decoder::default().run_before_deadline(budget, || (), work).await, Some(()));
+    assert_eq!(Decoder::default().run_before_deadline(budget, || (), work).await.ok(), Some(()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,6 +142,6 @@ async fn slow_preparation_postpones_the_deadline_and_slow_work_does_not() {
     begin_receiver.recv().unwrap();
     assert!(poll!(&mut deadline).is_pending());
     advance(TIMEOUT / 2).await;
-    assert!(matches!(poll!(&mut deadline), Poll::Ready(None)));
+    assert!(matches!(poll!(&mut deadline), Poll::Ready(Err(_))));
     drop(work_sender);
 }
