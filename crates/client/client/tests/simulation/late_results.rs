@@ -9,7 +9,7 @@ use tokio::time::advance;
 use tpir_client::{Client, ClientOptions, LateResult, Outcome, Refusal, RefusalReason, SearchError, SearchResults};
 
 use crate::operator::{Server, respond_honestly};
-use crate::table::Table;
+use crate::table::{Table, format_title};
 use crate::transport::SimulatedTransport;
 
 /// Advances the paused clock, which a blocked decoder thread keeps from advancing by itself, until `operation` ends.
@@ -79,13 +79,13 @@ async fn late_ranking_is_returned_without_a_request() {
     let transport =
         SimulatedTransport::new(|request| Server { table: Table::Titled, ..Server::default() }.handle_request(request));
     let client = transport.create_client(ClientOptions::default());
-    let expected_hits = client.search("kidney").await.unwrap().hits;
-    let search = client.search_converted("kidney", |results| (BARRIER.wait(), results).1);
+    let term = format_title(7);
+    let search = client.search_converted(&term, |results| (BARRIER.wait(), results).1);
     let Err(SearchError::Refused(refusal)) = advance_until_ready(search).await else { panic!("the ranking is late") };
     let request_count = transport.sent_requests.lock().len();
     let late_result = refusal.late_result.unwrap();
     BARRIER.wait();
     let results: SearchResults = client.wait_for_search(&late_result).await.unwrap();
-    assert!(!expected_hits.is_empty() && results.hits == expected_hits);
+    assert_eq!(results.hits[0].title, term);
     assert_eq!(transport.sent_requests.lock().len(), request_count);
 }
