@@ -31,7 +31,8 @@ A fitting MedQuAD guide among the first five hits, for model-labelled searches w
 | Tuning, of 169 | 150 | 150 |
 | Everyday, of 504 | 195 | 195 |
 
-RULES_RESULT
+With the starter rules and lay phrases, the held-out set scores 217 before and after. **With the rules alone it falls from 216 to 211,** the development set from 79 to 76 and the tuning set from 168 to 164. In the first two, the whole
+loss is in drugs' names: their labels count the guide on the drug's class as fitting, and the rules no longer lead there. The lay phrases still do, for that one guide and not for every title with the class.
 
 ## Cost
 

@@ -11,7 +11,11 @@ let page: { url: string; stop: () => void };
 describe("the messages of a search", () => {
   before(async () => {
     // A word's list keeps only the shortest titles, so that of "cancer" lacks the clinic.
-    const guides = Array.from({ length: 300 }, (_, index) => ({ key: `g${index}`, title: `Cancer ${index}`, value: "A" }));
+    const guides = Array.from({ length: 300 }, (_, index) => ({
+      key: `g${index}`,
+      title: `Cancer ${index}`,
+      value: "A",
+    }));
     const clinic = { key: "clinics/1", title: "Karmanos Regional Cancer Center of Greater Detroit", value: "B" };
     cluster = await TestCluster.create([...guides, clinic]);
     page = await servePage(cluster.configFile, "--clinic-prefix", "clinics/");

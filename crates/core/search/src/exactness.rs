@@ -69,10 +69,10 @@ fn has_phrase(text: &[Token], typed: &[Token]) -> bool {
         // "5 mg ramipril 10 mg amlodipine" does not say which of its numbers "ramipril" has.
         let borders_number = previous.is_some_and(|token| token.is_number() || token.unit_symbol.is_some())
             || next.is_some_and(Token::is_number);
-        typed.iter().zip(window).all(|(token, other)| is_same_token(token, other) && token.has_same_signs(other))
-            && !(has_number && borders_number)
-            && !previous.is_some_and(|previous| continues_run(previous, &window[0]))
-            && !next.is_some_and(|next| continues_run(&window[window.len() - 1], next))
+        let is_inside_word = previous.is_some_and(|previous| continues_run(previous, &window[0]))
+            || next.is_some_and(|next| continues_run(&window[window.len() - 1], next));
+        !(is_inside_word || has_number && borders_number)
+            && typed.iter().zip(window).all(|(token, other)| is_same_token(token, other) && token.has_same_signs(other))
     };
     text.windows(typed.len().max(1)).enumerate().any(is_phrase)
 }
