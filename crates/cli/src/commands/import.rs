@@ -151,7 +151,7 @@ fn import_file(file: &TableFile, arguments: &Arguments) -> Result<ExitCode> {
             };
             version = index_deferred_titles(&client, &table, written)
                 .await
-                .context("every record is written, but searches miss some until the next relayout")?;
+                .context("every record is written, but searches may still miss some")?;
         }
         print_summary(arguments, details, counts, version)?;
         check_skipped_keys(&skipped_keys)

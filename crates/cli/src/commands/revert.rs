@@ -118,7 +118,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             };
             total.version = index_deferred_titles(&client, &table, written)
                 .await
-                .context("every record is reverted, but searches miss some until the next relayout")?;
+                .context("every record is reverted, but searches may still miss some")?;
         }
         print_summary(&editor, total, dry_run)
     })

@@ -162,7 +162,7 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
 
     fixture.write_file("later.csv", "id,text\nb,later\n");
     run_editor(&fixture, "import later.csv");
-    runtime.block_on(tpir_editor::index_deferred_records(&client, plan.base_version, 0, drop)).unwrap();
+    runtime.block_on(client.index_records(&["b".into()])).unwrap();
     assert_eq!(export_records(&fixture)["b"]["value"], "later");
 }
 

@@ -191,7 +191,7 @@ pub fn wait_until_relayout_is_possible(fixture: &Fixture) {
 }
 
 /// Starts to import `count` titles that start with `word`.
-fn spawn_title_import(fixture: &Fixture, word: &str, count: usize) -> ChildGuard {
+pub fn spawn_title_import(fixture: &Fixture, word: &str, count: usize) -> ChildGuard {
     let rows = (0..count).map(|index| format!("{word}-{index},{word} number{index},text\n"));
     fixture.write_file(&format!("{word}.csv"), format!("key,title,value\n{}", String::from_iter(rows)));
     let log = File::create(fixture.get_path(&format!("{word}.log"))).unwrap();
@@ -199,7 +199,7 @@ fn spawn_title_import(fixture: &Fixture, word: &str, count: usize) -> ChildGuard
 }
 
 /// Checks that the import succeeds and that its titles are found, and returns its messages.
-fn finish_title_import(fixture: &Fixture, word: &str, mut import: ChildGuard) -> String {
+pub fn finish_title_import(fixture: &Fixture, word: &str, mut import: ChildGuard) -> String {
     let (status, messages) = (import.0.wait().unwrap(), fixture.read_file(&format!("{word}.log")));
     assert!(status.success(), "{messages}");
     wait_until("a search finds a new title", || {
@@ -257,13 +257,16 @@ fn an_import_repeats_a_relayout_that_another_import_fails() {
     wait_until_relayout_is_possible(&fixture);
     let scan_server = fixture.list_processes().into_iter().find(|process| process.name.starts_with("scan")).unwrap();
     scan_server.send_signal(Signal::STOP).unwrap();
-    let import = spawn_title_import(&fixture, "asthma", 2500);
+    let mut import = spawn_title_import(&fixture, "asthma", 2500);
     let count_messages = |message| fixture.read_file("asthma.log").matches(message).count();
     wait_until("the relayout waits for the scan server", || count_messages("waiting until operators") > 0);
     let rows = (0..10_001).map(|index| format!("other-{index},text\n"));
     fixture.write_file("other.csv", format!("key,value\n{}", String::from_iter(rows)));
     import_file(&fixture, "other.csv");
-    wait_until("the relayout has failed", || count_messages("fewer edits") > 0);
+    // On a busy host, the leader may first index the titles in place.
+    wait_until("the relayout has failed", || {
+        count_messages("fewer edits") > 0 || import.0.try_wait().unwrap().is_some()
+    });
     scan_server.send_signal(Signal::CONT).unwrap();
     assert!(!finish_title_import(&fixture, "asthma", import).contains("without a relayout"));
 }

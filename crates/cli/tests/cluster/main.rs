@@ -11,6 +11,7 @@ mod certificate_expiry;
 mod containers;
 mod corrections;
 mod declarations;
+mod deferred_index;
 mod deployment;
 mod device;
 mod edit_model;

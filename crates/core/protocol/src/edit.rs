@@ -93,7 +93,7 @@ pub struct Operation {
     pub if_unedited_since: Option<u64>,
     /// Confirms a put whose record is so large that it makes every lookup much larger.
     pub allow_wider_rows: bool,
-    /// A record that is not in the search index yet enters it only at the next relayout.
+    /// A record that is not in the search index yet enters it later, by a relayout or by a version of the leader.
     pub defer_index: bool,
 }
 
@@ -342,7 +342,7 @@ pub struct EditReply {
     pub version: u64,
 }
 
-/// Adds deferred records to the search index without a relayout. It changes no record, and ignores absent keys.
+/// Adds deferred records to the search index at once. It changes no record, and ignores absent keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct IndexRequest {
@@ -471,8 +471,11 @@ pub struct TableInfo {
     /// The compression `Dictionary`, in the format of [`crate::encode`].
     #[serde(rename = "dictionary_base64", with = "base64_bytes")]
     pub dictionary: Vec<u8>,
-    /// The records added with [`Operation::defer_index`] since the last relayout.
+    /// An upper bound on the records that the search index lacks, such as those added with [`Operation::defer_index`].
     pub unindexed_record_count: u64,
+    /// Searches at `version` find the records of every version up to this one. Releases up to 0.4.0 omit it.
+    #[serde(default)]
+    pub searchable_version: Option<u64>,
     /// Whether automatic relayouts are on and the leader has receipts from all seven mirrors.
     pub can_relayout: bool,
     /// An import whose history is larger needs [`crate::history::ALLOW_HISTORY_EXPIRY_HEADER`], or may exceed the share

@@ -142,7 +142,18 @@ impl Vocabulary {
     /// No search is exhaustive with it.
     #[cfg(not(target_family = "wasm"))]
     pub fn encode_as_incomplete(&self) -> Option<Vec<u8>> {
-        let parameters = Parameters { has_unindexed_records: true, ..self.parameters };
+        self.encode_with_flag(true)
+    }
+
+    /// The opposite of [`Self::encode_as_incomplete`].
+    #[cfg(not(target_family = "wasm"))]
+    pub fn encode_as_complete(&self) -> Option<Vec<u8>> {
+        self.encode_with_flag(false)
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    fn encode_with_flag(&self, has_unindexed_records: bool) -> Option<Vec<u8>> {
+        let parameters = Parameters { has_unindexed_records, ..self.parameters };
         (parameters != self.parameters).then(|| Self { parameters, ..self.clone() }.encode())
     }
 

@@ -45,7 +45,7 @@ pub struct ImportOutcome {
     pub version: u64,
     /// The corrections that arrived after the comparison. Their records were not written, and have left the plan.
     pub concurrent_edits: Vec<LaterEdit>,
-    /// Whether the new titles are left for a relayout, or else [`crate::index_deferred_records`], to index.
+    /// Whether the new titles are left for the publisher to index later.
     pub has_deferred_titles: bool,
 }
 

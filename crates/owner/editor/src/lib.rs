@@ -3,7 +3,6 @@
 mod api_client;
 mod generate;
 mod import;
-mod indexing;
 mod links;
 mod markup;
 mod reading_order;
@@ -19,7 +18,6 @@ pub use import::{
     ChangedKeys, Corrections, DeclarationPlan, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits,
     ScannedFile, VersionComparison, apply_import, check_capacity, measure_quota_growth,
 };
-pub use indexing::index_deferred_records;
 pub use links::list_linked_keys;
 pub use markup::UndeclaredMarkup;
 pub use reading_order::ReadingOrderCheck;

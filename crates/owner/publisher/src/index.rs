@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -12,16 +12,15 @@ use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
 use tpir_replication::run_blocking;
 use tpir_search::{INDEX_REVISION, Indexer, STATISTICS_KEY, Vocabulary};
 use tpir_store::View;
-use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record, decode_row};
+use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, decode_row};
 
 use crate::credentials::{parse_credential_key, parse_grant};
+use crate::index_backlog::IndexBacklog;
 use crate::replica::Replica;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_STATUS_BYTES: usize = 4096;
 
-/// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
-const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
 /// A record of the index matrix with the row width that the owner chose for the records matrix, as a little-endian `u32`.
 /// Releases up to 0.3.0 left its value empty.
 pub const MANUAL_WIDTH_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFE];
@@ -65,14 +64,10 @@ pub fn read_all_scopes(view: &View) -> Result<Vec<Vec<String>>> {
     Ok([rows.concat(), read_indexed_scopes(view)?].concat())
 }
 
-/// Returns an upper bound on the searchable records that the index lacks. Blocks.
-pub fn read_unindexed_count(view: &View) -> Result<u64> {
-    let Some(record) = view.read_record(MatrixId::Index, &UNINDEXED_COUNT_KEY)? else { return Ok(0) };
-    Ok(u64::from_le_bytes(record.value.try_into().ok().context("the count of unindexed records is malformed")?))
-}
-
-pub fn create_unindexed_count_record(count: u64) -> Record {
-    Record::new(UNINDEXED_COUNT_KEY, count.to_le_bytes())
+/// Returns a version up to which searches find every record, as far as the index's revision allows. Blocks.
+pub fn find_searchable_version(view: &View, backlog: &IndexBacklog) -> Result<u64> {
+    let is_unknown = backlog.has_unqueued_records() && read_index_revision(view)? == INDEX_REVISION;
+    if is_unknown { Ok(0) } else { backlog.find_indexed_version(view) }
 }
 
 /// Blocks.
@@ -100,7 +95,7 @@ pub async fn choose_index_revision(replica: &Replica, view: &View) -> Result<u8>
 
 /// Returns whether a relayout would improve the results of searches. Blocks.
 pub fn is_index_outdated(view: &View) -> Result<bool> {
-    if read_unindexed_count(view)? > 0 {
+    if IndexBacklog::read(view)?.unindexed_count > 0 {
         return Ok(true);
     }
     let statistics = view.read_record(MatrixId::Index, &STATISTICS_KEY)?;

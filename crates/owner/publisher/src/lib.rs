@@ -13,6 +13,7 @@ mod first_start;
 mod genesis;
 mod history;
 mod index;
+mod index_backlog;
 mod index_cache;
 mod leader;
 mod local_table;

@@ -17,7 +17,8 @@ use tpir_table::{
     Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError, ValueFormat,
 };
 
-use crate::index::{MANUAL_WIDTH_KEY, create_unindexed_count_record, read_unindexed_count};
+use crate::index::MANUAL_WIDTH_KEY;
+use crate::index_backlog::{BacklogChange, IndexBacklog};
 use crate::index_cache::IndexCache;
 use crate::search_rules::{is_rules_key, read_rules};
 
@@ -44,7 +45,7 @@ pub struct VersionPlan<'a> {
     pub posting_locations: Option<Arc<PostingLocations>>,
     /// The changes of committed edits that the index does not reflect yet. Updating a list once serves them all.
     pending_changes: Vec<RecordPair>,
-    deferred_count: u64,
+    pub backlog_change: BacklogChange,
     /// Serves and receives the updates of the search index while it is set.
     pub index_cache: Option<&'a IndexCache>,
     /// The lists of the search index that this plan has compressed, without those of `index_cache`.
@@ -62,7 +63,7 @@ pub struct RecordEdit {
     pub old_record: Option<Record>,
     /// `None` if it is deleted or not searchable.
     pub new_record: Option<Record>,
-    /// A record that is not in the search index stays out of it until the next relayout.
+    /// A record that is not in the search index enters the [`IndexBacklog`] instead.
     pub defer_index: bool,
 }
 
@@ -72,7 +73,7 @@ pub struct PreparedEdits {
     /// Set by [`VersionPlan::prepare_index`].
     index: Option<PreparedRequest>,
     changes: Vec<RecordPair>,
-    deferred_count: u64,
+    deferred_keys: Vec<Vec<u8>>,
     affects_rules: bool,
 }
 
@@ -123,7 +124,7 @@ impl<'a> VersionPlan<'a> {
             extended_indexer: None,
             posting_locations: None,
             pending_changes: Vec::new(),
-            deferred_count: 0,
+            backlog_change: BacklogChange::default(),
             index_cache: None,
             compressed_list_count: AtomicU64::new(0),
             refreshes_rules: false,
@@ -190,17 +191,18 @@ impl<'a> VersionPlan<'a> {
 
     /// Places `edits`, whose keys are distinct, in the records matrix.
     pub fn prepare_edits(&self, edits: Vec<RecordEdit>) -> Result<PreparedEdits, PlanError> {
-        let (mut record_edits, mut changes, mut deferred_count) = (Vec::new(), Vec::new(), 0);
+        let (mut record_edits, mut changes, mut deferred_keys) = (Vec::new(), Vec::new(), Vec::new());
         let is_rule_or_pin = |key: &[u8]| is_rules_key(key) || self.get_indexer().get_vocabulary().is_pinned(key);
         let affects_rules = edits.iter().any(|edit| match &edit.edit {
             Edit::Put(StoredRecord { key, .. }) | Edit::Delete(key) => is_rule_or_pin(key),
         });
-        let has_unindexed_records = LazyCell::new(|| read_unindexed_count(self.view).map_or(true, |count| count > 0));
+        let has_unindexed_records =
+            LazyCell::new(|| IndexBacklog::read(self.view).map_or(true, |backlog| backlog.unindexed_count > 0));
         for RecordEdit { edit, old_record, new_record, defer_index } in edits {
             record_edits.push(edit);
             // Deferring only additions leaves the index incomplete, but never with an entry of a former record.
             if defer_index && old_record.is_none() {
-                deferred_count += u64::from(new_record.is_some());
+                deferred_keys.extend(new_record.map(|record| record.key));
             } else if !has_same_postings(old_record.as_ref(), new_record.as_ref()) {
                 changes.push((old_record, new_record));
             } else if !defer_index && new_record.is_some() && *has_unindexed_records {
@@ -209,7 +211,7 @@ impl<'a> VersionPlan<'a> {
             }
         }
         let records = self.plans.records.prepare_request(record_edits)?;
-        Ok(PreparedEdits { records, index: None, changes, deferred_count, affects_rules })
+        Ok(PreparedEdits { records, index: None, changes, deferred_keys, affects_rules })
     }
 
     /// Returns edits that only add the stored `records` to the search index, in case they were deferred.
@@ -230,12 +232,10 @@ impl<'a> VersionPlan<'a> {
     /// Adds `edits`, which must have been prepared since this plan last changed.
     pub fn commit_edits(&mut self, edits: PreparedEdits) {
         self.plans.records.commit_request(edits.records);
-        self.deferred_count += edits.deferred_count;
+        self.backlog_change.deferred_keys.extend(edits.deferred_keys);
         if self.posting_locations.is_some() {
-            // An index of another revision gets only some of a new title's postings.
-            let changes = edits.changes.iter().map(create_change);
-            let is_new = |change: &RecordChange| change.new_record.is_some() && !change.keeps_title_and_hints();
-            self.deferred_count += changes.filter(is_new).count() as u64;
+            // An index of another revision gets only some of a new title's postings, and none of a new text's.
+            self.backlog_change.partial_count += edits.changes.iter().filter(|(_, new)| new.is_some()).count() as u64;
         }
         self.refreshes_rules |= edits.affects_rules;
         match edits.index {
@@ -284,12 +284,15 @@ impl<'a> VersionPlan<'a> {
             vocabulary = self.get_indexer().get_vocabulary().with_rules(rules).or(vocabulary);
         }
         let mut public_page = vocabulary.as_ref().map(Vocabulary::encode);
-        if self.deferred_count > 0 {
-            let count = read_unindexed_count(self.view).map_err(PlanError::Storage)? + self.deferred_count;
-            let record = StoredRecord::from_uncompressed(&create_unindexed_count_record(count));
-            self.plans.index.add_request([Edit::Put(record)])?;
+        if !self.backlog_change.is_empty() {
+            let mut backlog = IndexBacklog::read(self.view).map_err(PlanError::Storage)?;
+            let edits =
+                backlog.apply_change(std::mem::take(&mut self.backlog_change), self.view.get_position().version);
+            self.plans.index.add_request(edits)?;
             let vocabulary = vocabulary.as_ref().unwrap_or(self.get_indexer().get_vocabulary());
-            public_page = vocabulary.encode_as_incomplete().or(public_page);
+            let is_complete = backlog.unindexed_count == 0;
+            let page = if is_complete { vocabulary.encode_as_complete() } else { vocabulary.encode_as_incomplete() };
+            public_page = page.or(public_page);
         }
         if let Some(public_page) = public_page {
             self.plans.index.set_public_page(Blob::pack(&public_page)?);

@@ -1,12 +1,16 @@
-//! The last step of an import or revert: making the titles that it has deferred searchable.
+//! The last step of an import or revert: waiting until the titles that it has deferred are searchable.
 
-use anyhow::Result;
-use tpir_editor::{ApiClient, index_deferred_records};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tpir_editor::ApiClient;
 use tpir_protocol::edit::TableInfo;
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
 use crate::commands::relayout::{MAX_ATTEMPT_COUNT, MissingOperators, follow_job, start_job};
-use crate::editing::start_progress;
+use crate::editing::Refusal;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a command has done.
 pub struct WrittenRecords {
@@ -30,19 +34,35 @@ pub async fn index_deferred_titles(client: &ApiClient, old_table: &TableInfo, wr
     let max_count = if written.may_be_resumed { u64::MAX } else { 2 }.saturating_mul(written.unchanged_count);
     let earlier_count = Some(old_table.unindexed_record_count).filter(|&count| count <= max_count).unwrap_or(0);
     if !written.has_deferred && earlier_count == 0 {
-        eprintln!(
-            "warning: until the next relayout, searches may miss up to {unindexed_count} records of other imports"
-        );
+        eprintln!("warning: searches may still miss up to {unindexed_count} records of other imports");
         return Ok(written.version);
     }
-    match run_relayout(client, written.version).await? {
-        Ok(version) => return Ok(version),
-        Err(reason) => eprintln!("warning: {reason}"),
+    // The leader indexes the records in place if the relayout stalls or fails.
+    let wait_for_relayout = async {
+        match run_relayout(client, written.version).await? {
+            Ok(version) => return Ok(version),
+            Err(reason) => eprintln!("warning: {reason}"),
+        }
+        let message = "a publisher of release 0.4.0 or earlier indexes them only by a relayout";
+        client.get_table_info().await?.searchable_version.context(Refusal(message.into()))?;
+        eprintln!("indexing the titles without a relayout, which is slower");
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = wait_for_relayout => result,
+        result = wait_until_searchable(client, written.version) => result,
     }
-    eprintln!("indexing the titles without a relayout, which is slower");
-    let progress = start_progress("Indexing", None);
-    let version = index_deferred_records(client, old_table.version, earlier_count, |count| progress.inc(count)).await?;
-    Ok(version.max(written.version))
+}
+
+/// Returns a version in which searches find the records of `written_version`.
+async fn wait_until_searchable(client: &ApiClient, written_version: u64) -> Result<u64> {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let table = client.get_table_info().await?;
+        if table.searchable_version >= Some(written_version) {
+            return Ok(table.version);
+        }
+    }
 }
 
 /// Returns a version whose index has the records of `written_version`, or the reason why no relayout produced one.

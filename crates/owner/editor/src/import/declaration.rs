@@ -61,7 +61,7 @@ impl DeclarationPlan {
         report_progress: impl Fn(u64),
     ) -> Result<u64> {
         let options = ImportOptions { allow_wider_rows, overwrite_corrections: true, ..Default::default() };
-        // No title is added, so `defer_index` only leaves the records that are already deferred to the next relayout.
+        // No title is added, so `defer_index` only leaves the records that are already deferred in the publisher's queue.
         let sender = BatchSender { client, file: None, options, defer_index: true, base_version: self.base_version };
         let mut outcome = ImportOutcome { version: self.base_version, ..Default::default() };
         let record_count = client.get_table_info().await?.record_count;

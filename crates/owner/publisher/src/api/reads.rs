@@ -11,7 +11,8 @@ use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::check_key_scope;
 use crate::history::{HistoryShare, MAX_STORED_SIZE_RATIO};
-use crate::index::read_unindexed_count;
+use crate::index::find_searchable_version;
+use crate::index_backlog::IndexBacklog;
 use crate::quota::{Quota, create_quota_key};
 use crate::rejection::convert_table_error;
 
@@ -32,7 +33,11 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
 pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<Json<TableInfo>> {
     let (view, key_prefixes) = caller.read_scoped_view().await?;
     let index_view = view.clone();
-    let unindexed_record_count = run_blocking(move || read_unindexed_count(&index_view)).await?;
+    let read_backlog = move || {
+        let backlog = IndexBacklog::read(&index_view)?;
+        Ok((backlog.unindexed_count, find_searchable_version(&index_view, &backlog)?))
+    };
+    let (unindexed_record_count, searchable_version) = run_blocking(read_backlog).await?;
     let (history, history_view) = (caller.state.replica.table.history.clone(), view.clone());
     let scoped_credential = caller.credential.clone().filter(|_| !key_prefixes.is_unrestricted());
     let read_import_limit = move || {
@@ -56,6 +61,7 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         directory: metadata.directory.to_bytes(),
         dictionary: tpir_protocol::encode(&metadata.dictionary),
         unindexed_record_count,
+        searchable_version: Some(searchable_version),
         can_relayout: caller.state.replica.can_relayout(),
         max_import_history_bytes: Some(max_import_history_bytes),
         max_added_record_count: quota.map(Quota::count_free_records),

@@ -26,6 +26,7 @@ use crate::config::{EditSettings, HistorySettings};
 use crate::credentials::{create_credential_key, parse_grant};
 use crate::disk_space::DiskSpace;
 use crate::history::{Attribution, Entry, HistoryReader, HistoryShare, Recorder, ReplacedBytes, bound_stored_bytes};
+use crate::index_backlog::IndexBacklog;
 use crate::index_cache::IndexCache;
 use crate::local_table::{LocalTable, Planners};
 use crate::quota::{Quota, Usage, create_quota_key};
@@ -316,7 +317,7 @@ impl<'a> BatchBuilder<'a> {
         check_request(request, &scope, self.plan.max_value_bytes)?;
         request.rejection.take().map_or(Ok(()), Err)?;
         // The owner can always revoke a credential.
-        if request.credential.is_some() {
+        if request.credential.is_some() || matches!(request.change, Change::Index(_) | Change::IndexBacklog { .. }) {
             self.disk_space.check_reserve(self.settings, request.get_class(), 0)?;
         }
         let decision = match &mut request.change {
@@ -343,6 +344,9 @@ impl<'a> BatchBuilder<'a> {
             }
             Change::Index(keys) => {
                 self.index_records(keys, &scope, request.credential.as_ref().map(|credential| credential.name.clone()))?
+            }
+            &mut Change::IndexBacklog { max_page_count, is_sweep_complete } => {
+                self.index_backlog(max_page_count, is_sweep_complete)?
             }
             Change::SetQuota { editor, max_record_count, max_bytes } => {
                 self.set_quota(editor, *max_record_count, *max_bytes)?
@@ -554,19 +558,45 @@ impl<'a> BatchBuilder<'a> {
     ) -> Result<Decision, RequestError> {
         let history_bytes = self.check_history_share(editor.as_deref(), scope, &[], false)?;
         register_scope(&mut self.plan, scope)?;
-        self.check_row_bytes(keys.iter().map(|key| key.as_bytes()))?;
-        let (mut records, read_bytes) = (Vec::new(), ReplacedBytes::default());
-        for key in keys {
-            let Some(record) = self.plan.get_record(MatrixId::Records, key.as_bytes())? else { continue };
-            read_bytes.add_record(&record)?;
-            records.push(record);
-        }
-        let mut prepared = self.plan.prepare_indexing(records)?;
+        let mut prepared = self.prepare_indexing(keys.iter().map(String::as_bytes))?;
         self.check_index_bytes(&mut prepared)?;
         self.plan.commit_edits(prepared);
         self.scoped_history_bytes += history_bytes;
         self.history.add_request(Attribution { editor, import_id: None }, Default::default(), Vec::new());
         Ok(Decision::Applied { skipped_indices: Vec::new() })
+    }
+
+    /// A version has at most one such request.
+    fn index_backlog(&mut self, max_page_count: usize, is_sweep_complete: bool) -> Result<Decision, RequestError> {
+        let pages = IndexBacklog::read(self.view).and_then(|backlog| backlog.read_pages(self.view, max_page_count));
+        let pages = pages.map_err(RequestError::Internal)?;
+        // A key that was deleted and deferred again is queued twice.
+        let keys = BTreeSet::from_iter(pages.iter().flatten().map(Vec::as_slice));
+        let mut prepared = self.prepare_indexing(keys.iter().copied())?;
+        if pages.len() > 1 {
+            self.check_index_bytes(&mut prepared)?;
+        }
+        self.plan.commit_edits(prepared);
+        let change = &mut self.plan.backlog_change;
+        change.indexed_page_count = pages.len() as u64;
+        change.indexed_key_count = pages.iter().flatten().count() as u64;
+        change.is_sweep_complete = is_sweep_complete;
+        Ok(Decision::Applied { skipped_indices: Vec::new() })
+    }
+
+    /// Returns edits that add the records of the distinct `keys` to the search index. Absent keys are ignored.
+    fn prepare_indexing<'b>(
+        &self,
+        keys: impl Iterator<Item = &'b [u8]> + Clone,
+    ) -> Result<PreparedEdits, RequestError> {
+        self.check_row_bytes(keys.clone())?;
+        let (mut records, read_bytes) = (Vec::new(), ReplacedBytes::default());
+        for key in keys {
+            let Some(record) = self.plan.get_record(MatrixId::Records, key)? else { continue };
+            read_bytes.add_record(&record)?;
+            records.push(record);
+        }
+        Ok(self.plan.prepare_indexing(records)?)
     }
 
     /// Returns the edit that adds the `usage` of another credential's revert to the quota of `editor`, if it has one.

@@ -1,5 +1,6 @@
 //! What only the leader does: compare its head with the mirrors, then turn queued requests into versions.
 
+mod backlog_indexing;
 mod batch;
 mod bulk_preparation;
 mod connectivity;

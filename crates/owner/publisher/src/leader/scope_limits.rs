@@ -23,7 +23,7 @@ pub fn check_request(request: &Request, scope: &KeyScope, max_value_bytes: u32) 
         Change::Reserve(reservation) if reservation.max_value_bytes > Some(max_value_bytes) => {
             require_unrestricted_scope(scope, "raise max_value_bytes")
         }
-        Change::Reserve(_) | Change::SetQuota { .. } | Change::Barrier => Ok(()),
+        Change::Reserve(_) | Change::IndexBacklog { .. } | Change::SetQuota { .. } | Change::Barrier => Ok(()),
     }
 }
 

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tpir_store::Position;
 use tpir_table::EPOCH_GAP;
 
+use super::backlog_indexing::index_backlog;
 use super::batch::{Batch, BatchParameters, build_batch};
 use super::bulk_preparation::{BulkPreparation, PreparedBulk};
 use super::connectivity::{transfer_leadership_if_impaired, wait_until_isolated};
@@ -95,6 +96,7 @@ async fn run_session(
     tokio::select! {
         result = sequencer.run(continuation, pauses) => result,
         result = run_relayouts(replica, &guard.session, pause_sender) => result,
+        result = index_backlog(replica, &guard.session) => result,
         Err(error) = replica.source.sign_acknowledgments(&replica.signer, replica.config.edits.ack_quorum) => {
             Err(error).context("cannot store an acknowledgment")
         }

@@ -41,6 +41,12 @@ pub enum Change {
     Edits(Vec<ConditionalEdit>),
     Reserve(ReserveRequest),
     Index(BTreeSet<String>),
+    /// The leader's own request, which indexes the first pages of the [`crate::index_backlog::IndexBacklog`].
+    IndexBacklog {
+        max_page_count: usize,
+        /// See [`crate::index_backlog::BacklogChange::is_sweep_complete`].
+        is_sweep_complete: bool,
+    },
     /// An absent limit stays as it is.
     SetQuota {
         editor: String,
@@ -96,7 +102,7 @@ impl Request {
             // A part of an import has few operations if its values or the table's rows are large.
             Change::Edits(edits) if edits.len() > 1 && self.import_id.is_some() => RequestClass::Bulk,
             Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
-            Change::Reserve(_) | Change::Index(_) => RequestClass::Bulk,
+            Change::Reserve(_) | Change::Index(_) | Change::IndexBacklog { .. } => RequestClass::Bulk,
             Change::SetQuota { .. } | Change::Barrier => RequestClass::Interactive,
         }
     }

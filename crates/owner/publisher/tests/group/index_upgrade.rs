@@ -139,3 +139,18 @@ fn revision_stays_until_every_replica_reports_the_new_one() {
     fixture.kill_publisher((fixture.wait_for_leader() + 1) % 3);
     fixture.apply_edits(vec![declared_put], None).unwrap();
 }
+
+#[test]
+fn an_edited_text_is_indexed_after_an_upgrade_although_an_operator_is_down() {
+    let mut fixture = start_with_outdated_index();
+    fixture.kill_mirror(6);
+    start_scan_servers(&fixture, 6);
+    fixture.apply_edits(vec![Operation::put_value("0", b"Photophobia".into())], None).unwrap();
+    let get_table = |fixture: &Fixture| fixture.run_request(fixture.client.get_table_info()).unwrap();
+    wait_until("the index is rebuilt", || {
+        let job = fixture.run_request(fixture.client.get_relayout_status()).unwrap().job;
+        job.is_some_and(|job| matches!(job.phase, RelayoutPhase::Completed { .. }))
+    });
+    let version = get_table(&fixture).version;
+    assert_eq!(check_searches(&mut fixture, version), (INDEX_REVISION, true));
+}

@@ -193,8 +193,8 @@ fn a_slow_import_postpones_an_automatic_relayout() {
     /// The leader takes an import for ended if it has had no request for this long.
     const CHECK_INTERVAL: Duration = Duration::from_secs(3);
     let fixture = Fixture::start();
-    let deferred_put = Operation { defer_index: true, ..Operation::put("new", Some("Asthma".into()), Vec::new()) };
-    fixture.apply_edits(vec![deferred_put], None).unwrap();
+    // So many titles need a rebuild of the index even if the leader indexes them in place.
+    defer_titles(&fixture, "new");
     let import_part = || fixture.import_records("slow", vec![create_put("a", "1"), create_put("b", "1")]);
     let mut send_times = vec![Instant::now()];
     import_part();
