@@ -25,6 +25,10 @@ The record is kept and listed in two cases, although the row may be new:
 
 `--overwrite-corrections` with a file of those rows writes them.
 
+One case remains (F1150), which the random model found: the value has expired, and neither the row nor the record shows an option. That is also what every feed without options looks
+like. Keeping all such records would block each later change of a guide that was once reverted or corrected by its own credential, for users who never had the bug. A fix needs the
+archive to keep hashes of normalized values.
+
 ## Cost
 
 Two more requests for each changed Markdown or HTML row whose key has a correction or a revert. Other rows cost nothing.

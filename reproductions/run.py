@@ -47,6 +47,7 @@ CAMPAIGN_CHECKER_RUNS = (
     "checkers/random_faults_and_forgeries.py 2 100",
     "checkers/random_backlog_faults.py 1 120",
     "checkers/random_backlog_faults.py 2 120 --all-nodes",
+    "checkers/random_bulk_races.py 1 90",
     "checkers/random_geometries.py 1 120 2",
     "checkers/random_geometries.py 2 120 1 --faults --rotations --lie single-bit",
     "checkers/random_group_changes.py 1 100",

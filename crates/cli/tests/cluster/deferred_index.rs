@@ -16,7 +16,7 @@ fn create_editor(fixture: &Fixture) -> ApiClient {
 }
 
 /// Returns the keys that a search lists, and whether it is exhaustive.
-fn run_search(fixture: &Fixture, term: &str) -> (Vec<String>, bool) {
+pub fn run_search(fixture: &Fixture, term: &str) -> (Vec<String>, bool) {
     let output = fixture.create_command(&format!("search {term} --json --config client.toml")).output().unwrap();
     let reply: Value = serde_json::from_slice(&output.stdout).unwrap();
     let hits = reply["hits"].as_array().into_iter().flatten();

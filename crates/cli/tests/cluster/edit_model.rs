@@ -3,6 +3,7 @@
 //! The model shares no code with the product. It compares no hashes and parses no ids.
 
 mod formats;
+mod options;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

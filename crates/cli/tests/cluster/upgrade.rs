@@ -1,9 +1,12 @@
-//! Opening the data that release 0.2.0 wrote. `crates/cli/tests/fixtures/generate.sh` describes it.
+//! Opening the data that releases 0.2.0 and 0.4.0 wrote. The scripts in `crates/cli/tests/fixtures` describe it.
 
 use std::fs;
 
 use serde_json::Value;
+use tpir_fixtures::wait_until;
 
+use crate::corrections::{list_keys, run_editor};
+use crate::deferred_index::run_search;
 use crate::fixture::Fixture;
 use crate::migration::assert_all_records_exported;
 
@@ -57,4 +60,22 @@ fn a_root_record_of_release_0_2_0_restores_its_root_document() {
     assert!(session.export_root_record().name.starts_with("1-"));
     session.import_root_records(&[record]).unwrap();
     assert!(session.export_root_record().name.starts_with("4-"));
+}
+
+#[test]
+fn release_0_4_0_opens_whole_and_its_reverts_and_deferred_records_are_honoured() {
+    let fixture = Fixture::with_archived_cluster("crates/cli/tests/fixtures/release-0.4.0.tar.xz");
+    fixture.start_cluster("");
+    assert_all_records_exported(&fixture);
+    let expected: Value = serde_json::from_str(&fixture.read_file("expected.json")).unwrap();
+    for (key, edits) in expected.as_object().unwrap() {
+        assert_fields_kept(&run_editor(&fixture, &format!("history {key}"))["edits"], edits);
+    }
+    fixture.write_file("blue.css", "p{color:blue}");
+    let report =
+        fixture.run_json_command("import feed.csv --value-format html --style-sheet blue.css --config cms.toml");
+    assert_eq!(list_keys(&report["later_edits"]), ["dose"]);
+    wait_until("the leader has indexed every record", || {
+        run_search(&fixture, "quokka") == (vec!["quokka".into()], true)
+    });
 }

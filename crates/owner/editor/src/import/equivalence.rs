@@ -306,6 +306,13 @@ mod tests {
         assert!(is_record_kept(history, "50,/a>50,/g/a,red", false));
     }
 
+    /// Shows the open bug F1150.
+    #[test]
+    fn a_row_without_options_still_brings_back_an_expired_value_that_had_some() {
+        let history = "5,/a release=50,/a,red revert=5,/a";
+        assert_eq!([false, true].map(|has_expired| is_record_kept(history, "50,/a", has_expired)), [true, false]);
+    }
+
     #[test]
     fn a_new_row_is_written_unless_an_expired_value_may_have_had_other_options() {
         for (history, row, is_kept_after_expiry) in [

@@ -140,17 +140,46 @@ fn revision_stays_until_every_replica_reports_the_new_one() {
     fixture.apply_edits(vec![declared_put], None).unwrap();
 }
 
+fn edit_text(fixture: &Fixture) -> u64 {
+    let value = b"Photophobia and a stiff neck. Photophobia is a warning.";
+    fixture.apply_edits(vec![Operation::put_value("0", value.into())], None).unwrap()
+}
+
+fn is_edited_text_found(fixture: &mut Fixture, version: u64) -> bool {
+    read_mirror(fixture, version, |view, vocabulary| {
+        let search = Search::new("photophobia", &vocabulary);
+        let read_value = |key: &Vec<u8>| view.read_record(MatrixId::Index, key).unwrap().map(|record| record.value);
+        let results = search.rank_results(&Vec::from_iter(search.list_keys().iter().map(read_value)), &vocabulary);
+        results.unwrap().hits.iter().any(|hit| hit.key == b"0")
+    })
+}
+
 #[test]
 fn an_edited_text_is_indexed_after_an_upgrade_although_an_operator_is_down() {
     let mut fixture = start_with_outdated_index();
     fixture.kill_mirror(6);
     start_scan_servers(&fixture, 6);
-    fixture.apply_edits(vec![Operation::put_value("0", b"Photophobia".into())], None).unwrap();
-    let get_table = |fixture: &Fixture| fixture.run_request(fixture.client.get_table_info()).unwrap();
-    wait_until("the index is rebuilt", || {
-        let job = fixture.run_request(fixture.client.get_relayout_status()).unwrap().job;
-        job.is_some_and(|job| matches!(job.phase, RelayoutPhase::Completed { .. }))
+    edit_text(&fixture);
+    let version = wait_for_value("the index is rebuilt", || {
+        match fixture.run_request(fixture.client.get_relayout_status()).unwrap().job?.phase {
+            RelayoutPhase::Completed { version, .. } => Some(version),
+            _ => None,
+        }
     });
-    let version = get_table(&fixture).version;
-    assert_eq!(check_searches(&mut fixture, version), (INDEX_REVISION, true));
+    assert!(is_edited_text_found(&mut fixture, version));
+}
+
+/// Shows the open bug F1055.
+#[test]
+fn an_edited_text_is_still_not_indexed_after_an_upgrade_while_a_replica_is_down() {
+    let mut fixture = start_with_outdated_index();
+    fixture.kill_publisher((fixture.wait_for_leader() + 1) % 3);
+    start_scan_servers(&fixture, 7);
+    let version = edit_text(&fixture);
+    assert!(!is_edited_text_found(&mut fixture, version));
+    fixture.run_request(fixture.client.start_relayout(RelayoutRequest::default())).unwrap();
+    wait_until("the rebuild is refused", || {
+        let job = fixture.run_request(fixture.client.get_relayout_status()).unwrap().job.unwrap();
+        matches!(job.phase, RelayoutPhase::Failed { error, .. } if error.contains("every publisher"))
+    });
 }
