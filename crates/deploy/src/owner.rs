@@ -9,6 +9,7 @@ use tpir_protocol::browser_url::{validate_browser_urls, validate_relay_urls};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor, split_address};
 use tpir_protocol::encode;
 use tpir_protocol::root::MAX_ROOT_MESSAGE_BYTES;
+use tpir_publisher::FIRST_EDITOR_NAME;
 use tpir_server_runtime::PeerVerifier;
 use tpir_table::{RootChain, TableId};
 
@@ -20,7 +21,6 @@ use crate::files::{FileMode, create_key_directory, write_toml};
 use crate::keys::write_authority;
 use crate::root::{RootSigner, generate_key, update_editor_config};
 
-const FIRST_EDITOR_NAME: &str = "admin";
 /// One operator's share of a root message, which also holds the chain.
 const MAX_DESCRIPTOR_BYTES: usize = (MAX_ROOT_MESSAGE_BYTES - RootChain::MAX_BYTES) / (OPERATOR_COUNT + 1);
 

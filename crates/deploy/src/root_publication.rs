@@ -15,7 +15,7 @@ use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig};
 
 use crate::file_names::DEPLOYMENT;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Publication {
     pub serial: u64,
@@ -83,7 +83,7 @@ pub(crate) fn create_scan_clients(deployment: &Deployment, revocations: &Revocat
     Ok(clients.collect::<Result<Vec<_>>>()?.concat())
 }
 
-fn create_clients(
+pub(crate) fn create_clients(
     ca_certificate_pem: &str,
     addresses: &[String],
     revocations: &Revocations,

@@ -124,7 +124,10 @@ async fn add_editor(
     lifetime: Option<Duration>,
     output_file: &Path,
 ) -> Result<()> {
-    let token = tpir_publisher::generate_editor_token(&name)?;
+    let mut token = tpir_publisher::generate_editor_token(&name)?;
+    if lifetime.is_some() || !key_prefixes.is_unrestricted() {
+        token.push_str(tpir_publisher::LIMITED_TOKEN_SUFFIX);
+    }
     let unix_time = UNIX_EPOCH.elapsed()?;
     let expiry_unix_time_ms = lifetime.map(|lifetime| u64::try_from(unix_time.saturating_add(lifetime).as_millis()));
     let expiry_unix_time_ms = expiry_unix_time_ms.transpose().context("--expires-in is too long")?;

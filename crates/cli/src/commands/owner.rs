@@ -65,7 +65,7 @@ pub enum Arguments {
     RetireSigningKeys {
         #[command(flatten)]
         root: RootArguments,
-        /// The last genuine manifest, from `tpir owner find-manifest`. By default, the operators are asked for it.
+        /// The last genuine manifest, from `tpir owner find-manifest`. By default, the publishers and operators are asked.
         #[arg(long = "manifest", value_name = "VERSION:HASH", value_parser = parse_position)]
         position: Option<Position>,
         /// Name no manifest, as release 0.2.0 did.

@@ -18,7 +18,7 @@ pub enum Arguments {
         /// The replica's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// An editor's configuration file, whose token is valid from the start. May be repeated.
+        /// The owner's keys/editor.toml, whose token is valid from the start, for every key.
         #[arg(long = "editor-config", value_name = "FILE")]
         editor_configs: Vec<PathBuf>,
         #[command(flatten)]
@@ -96,7 +96,11 @@ fn run_recover(config: &Path, accepted_version: Option<u64>) -> Result<()> {
 }
 
 fn run_create(config: &Path, editor_configs: &[PathBuf], source: &TableSource) -> Result<()> {
-    let load_token = |path: &PathBuf| Ok(tpir_files::load_config::<EditorConfig>(path)?.token);
+    let load_token = |path: &PathBuf| {
+        let token = tpir_files::load_config::<EditorConfig>(path)?.token;
+        tpir_publisher::check_first_token(&token).with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(token)
+    };
     let editor_tokens = editor_configs.iter().map(load_token).collect::<Result<_>>()?;
     let config: Config = tpir_files::load_settings(config)?;
     if source.from_export {

@@ -17,7 +17,7 @@ use crate::fixture::{ChildGuard, Fixture};
 use crate::keys::{load_deployment, replace_signing_key};
 use crate::upgrade::ARCHIVE;
 
-fn is_publisher(process: &Process) -> bool {
+pub fn is_publisher(process: &Process) -> bool {
     process.role == Role::Publisher
 }
 

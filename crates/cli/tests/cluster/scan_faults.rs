@@ -61,7 +61,7 @@ fn insert_mirror_relay(fixture: &Fixture, name: &str) -> Arc<AtomicUsize> {
     rate
 }
 
-fn relay_bytes(source: &TcpStream, target: &TcpStream, rate: Arc<AtomicUsize>) {
+pub fn relay_bytes(source: &TcpStream, target: &TcpStream, rate: Arc<AtomicUsize>) {
     let (mut source, mut target) = (source.try_clone().unwrap(), target.try_clone().unwrap());
     std::thread::spawn(move || {
         let mut buffer = [0; RELAY_BUFFER_BYTES];

@@ -6,8 +6,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tpir_table::{
-    Acknowledgment, Hash, MAX_ROW_COUNT, Manifest, MatrixId, MatrixMetadata, PerMatrix, RequestRecord, SignedManifest,
-    VerifiedManifest,
+    Acknowledgment, Hash, MAX_ROW_COUNT, Manifest, MatrixId, MatrixMetadata, PerMatrix, PublisherKey, RequestRecord,
+    SignedManifest, VerifiedManifest,
 };
 
 use crate::codec::deserialize_bounded;
@@ -26,6 +26,8 @@ pub const DRAFT_PATH: &str = "/v1/replication/draft";
 pub const EVIDENCE_PATH: &str = "/v1/replication/evidence";
 /// `POST` [`RecoveryRequest`] from the owner to a publisher, answered with an optional [`StalledRecovery`].
 pub const RECOVERY_PATH: &str = "/v1/replication/recovery";
+/// `GET` from anybody to a publisher, answered with [`SignerReply`].
+pub const SIGNER_PATH: &str = "/v1/replication/signer";
 
 /// Carries [`HeadRequest::acknowledged_version`] in decimal.
 pub const ACKNOWLEDGED_VERSION_HEADER: &str = "tpir-acknowledged-version";
@@ -101,6 +103,16 @@ pub struct HeadReply {
     /// The replicas of `group`, by index. Empty for a mirror, and for a publisher of release 0.4.0.
     #[serde(skip)]
     pub group_members: Vec<GroupMember>,
+}
+
+/// What the owner must know of every replica before a retirement.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SignerReply {
+    pub replica_index: usize,
+    /// The key with which this process signs.
+    pub key: PublisherKey,
+    /// The highest version that the replica has logged or knows to be acknowledged.
+    pub newest_version: u64,
 }
 
 /// A replica as another one sees it. A mirror may not reach its address.

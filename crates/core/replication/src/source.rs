@@ -91,6 +91,11 @@ impl Source {
             .with_state(self.clone())
     }
 
+    /// Returns whether `token` comes from a [`HeadReply`] of this source.
+    pub fn has_issued_token(&self, token: u64) -> bool {
+        self.0.clock.get_expiry(token).is_some()
+    }
+
     /// Sets [`HeadReply::draft_order`].
     pub fn set_draft_order(&self, order: Option<DraftOrder>) {
         *self.0.draft_order.lock() = order;

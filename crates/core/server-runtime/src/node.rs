@@ -13,7 +13,7 @@ use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
 use tpir_pir::OperatorId;
-use tpir_protocol::deployment::Deployment;
+use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_table::{ManifestVerifier, RootChain};
 use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 
@@ -184,6 +184,13 @@ impl Node {
 
     pub fn deployment(&self) -> &Deployment {
         &self.0.deployment
+    }
+
+    /// Returns the newest descriptor of this node's organisation, and not that of one which has replaced it as `operator`.
+    pub fn get_own_descriptor(&self, operator: OperatorId) -> OperatorDescriptor {
+        let configured = self.deployment().get_operator(operator);
+        let newest = self.0.root.get_newest_deployment().get_operator(operator).clone();
+        if newest.ca_certificate_pem == configured.ca_certificate_pem { newest } else { configured.clone() }
     }
 
     /// Follows the newest root document that this node has adopted.

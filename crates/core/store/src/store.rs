@@ -16,7 +16,7 @@ use crate::data_directory::DataDirectory;
 use crate::high_water_mark::HighWaterMark;
 use crate::log::Log;
 use crate::maintenance::{self, MaintenanceThread};
-use crate::recovery::{index_entry, verify_table};
+use crate::recovery::{index_entry, open_table, verify_table};
 use crate::shared::{Shared, StoreOptions, write_version};
 use crate::{Draft, Position, Result, SnapshotExport, SnapshotImport, StagedTable, StoreError, TableBuilder, View};
 
@@ -31,6 +31,7 @@ const FULL_COMMIT_DURATION: Duration = Duration::from_secs(4);
 pub struct Store {
     _maintenance_thread: Arc<MaintenanceThread>,
     shared: Arc<Shared>,
+    disowned_manifest: Option<VerifiedManifest>,
 }
 
 impl Store {
@@ -52,6 +53,7 @@ impl Store {
             high_water_mark: OnceLock::new(),
             directory: DataDirectory::open(path)?,
         });
+        let mut disowned_manifest = None;
         if let Some(table_path) = shared.directory.find_current_table()? {
             match Log::open(&table_path)
                 .and_then(|log| shared.load_table(shared.writer.lock(), table_path.clone(), log, verify_table))
@@ -61,12 +63,22 @@ impl Store {
                 Err(StoreError::Invalid(error @ TableError::UnauthorizedSigningKey { .. })) => {
                     shared.directory.keep_table(&table_path)?;
                     shared.head.record_damage(&error.to_string());
+                    let verify_manifest = |signed: &_| shared.verifier.clone().ignore_retirements().verify(signed);
+                    match open_table(table_path.clone(), Log::open(&table_path)?, None, verify_manifest) {
+                        Err(StoreError::Damaged(_)) => {}
+                        result => disowned_manifest = Some(result?.0.get_manifest().clone()),
+                    }
                 }
                 result => result?,
             }
         }
         shared.load_draft()?;
-        Ok(Self { _maintenance_thread: Arc::new(MaintenanceThread::spawn(shared.clone())?), shared })
+        Ok(Self { _maintenance_thread: Arc::new(MaintenanceThread::spawn(shared.clone())?), shared, disowned_manifest })
+    }
+
+    /// Returns the head of the table that was on the disk at opening, if a retirement disowned it. It may be forged.
+    pub fn get_disowned_manifest(&self) -> Option<&VerifiedManifest> {
+        self.disowned_manifest.as_ref()
     }
 
     /// From now on, records each appended version in the file at `path` before it is exposed.

@@ -113,7 +113,7 @@ impl ManifestVerifier {
         Self { accepts_retirement_manifest: true, ..self }
     }
 
-    /// Returns a separate verifier for which no key is retired. Only the owner's inspection of a stopped node may use it.
+    /// Returns a separate verifier for which no key is retired. It serves only to name the head of a stored table.
     pub fn ignore_retirements(self) -> Self {
         let mut root = RootDocument::clone(&self.get_root());
         root.delegations.iter_mut().for_each(|entry| (entry.last_version, entry.is_retired) = (u64::MAX, false));

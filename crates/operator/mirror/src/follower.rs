@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
@@ -159,7 +160,8 @@ impl Follower {
         // Read before the group is checked, so that every receipt for a later group covers it.
         let position = store.get_position();
         // The receipt's token is void in any other process than the one that sent the previous reply.
-        let may_send_receipt = !self.source.is_publisher() || self.is_in_group();
+        let may_send_receipt =
+            !self.source.is_publisher() || self.is_in_group() && replica.is_listed.load(Ordering::SeqCst);
         let position = position.filter(|_| may_send_receipt);
         let mut reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
         if let Ok(head) = &mut reply

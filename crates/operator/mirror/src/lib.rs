@@ -6,11 +6,13 @@ mod download_slots;
 mod feed;
 pub mod feed_encoding;
 mod follower;
+mod listing;
 mod metrics;
 mod publisher_group;
 mod replica;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -59,6 +61,9 @@ pub async fn run(config: Config) -> Result<()> {
     let group = Arc::new(group);
     let sources = follower::list_sources(&node, operator);
     let replica = Arc::new(Replica::new(store.clone(), sources.len()));
+    let is_moved =
+        node.get_own_descriptor(operator).mirror_address != node.deployment().get_operator(operator).mirror_address;
+    replica.is_listed.store(!is_moved, Ordering::SeqCst);
     let metrics = Metrics::register(&node, replica.clone());
     let scan_servers = Arc::<feed::ScanServers>::default();
     let source = Source::new(store.clone(), {
@@ -74,10 +79,11 @@ pub async fn run(config: Config) -> Result<()> {
     });
     let bulk_shares = Arc::<BulkShares>::default();
     let _followers = follower::spawn_followers(sources, replica.clone(), group.clone(), bulk_shares.clone(), metrics);
-    let feed_router = feed::build_router(&node, operator, replica, scan_servers, bulk_shares);
+    let feed_router = feed::build_router(&node, operator, replica.clone(), scan_servers, bulk_shares);
     tokio::select! {
         result = node.serve(source.build_router().merge(feed_router)) => result,
         error = store.wait_for_failure() => Err(error.into()),
         error = group.wait_for_failure() => Err(error),
+        error = listing::follow_listing(&node, operator, &source, &replica.is_listed) => Err(error),
     }
 }

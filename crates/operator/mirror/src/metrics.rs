@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -25,7 +26,7 @@ impl Metrics {
             superseded_count.set(replica.store.count_superseded_tables().unwrap_or(0) as i64);
             version.set(replica.get_stored_version().unwrap_or(0) as i64);
             damage_count.set(replica.store.get_damage_count() as i64);
-            replica.get_head_version().is_some()
+            replica.get_head_version().is_some() && replica.is_listed.load(Ordering::SeqCst)
         });
         Self {
             pull_failures: node.register_metric(

@@ -1,5 +1,6 @@
 //! The mirror's store, and the rules for when it may report a head.
 
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -14,6 +15,8 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Replica {
     pub store: Store,
+    /// See [`crate::listing`]. Only a listed mirror sends receipts and is ready.
+    pub is_listed: AtomicBool,
     source_count: usize,
     catch_up: Mutex<CatchUp>,
     head_changes: watch::Sender<()>,
@@ -89,6 +92,7 @@ impl Replica {
         let catch_up = Mutex::new(CatchUp::new(&store, store.get_damage_count(), source_count));
         Self {
             store,
+            is_listed: AtomicBool::new(true),
             source_count,
             catch_up,
             head_changes: watch::Sender::default(),

@@ -19,7 +19,6 @@ use tpir_transport::{HttpClient, read_body};
 
 use crate::forward::Forwarder;
 use crate::local::LocalShard;
-use crate::mirror_link::get_own_descriptor;
 use crate::served_versions::ServedVersions;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -153,8 +152,7 @@ impl Membership {
     /// `seed_addresses`, the seeds are the endpoints of the operator's newest descriptor. Never returns.
     pub async fn follow_seeds(self: Arc<Self>, seed_addresses: Option<Vec<String>>) {
         loop {
-            let seeds =
-                seed_addresses.clone().unwrap_or_else(|| get_own_descriptor(&self.node, self.operator).endpoints);
+            let seeds = seed_addresses.clone().unwrap_or_else(|| self.node.get_own_descriptor(self.operator).endpoints);
             join_all(seeds.iter().map(|seed| self.resolve_seed(seed))).await;
             tokio::time::sleep(SEED_INTERVAL).await;
         }

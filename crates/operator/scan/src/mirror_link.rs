@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tpir_pir::OperatorId;
-use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_server_runtime::Node;
 use tpir_transport::HttpClient;
 
@@ -30,7 +29,7 @@ impl MirrorLink {
         let client = match current.take() {
             Some((selected_serial, client)) if selected_serial == serial => client,
             previous => {
-                let descriptor = get_own_descriptor(&self.node, self.operator);
+                let descriptor = self.node.get_own_descriptor(self.operator);
                 let address = self.configured_address.as_ref().unwrap_or(&descriptor.mirror_address);
                 let previous = previous.map(|(_, client)| client).filter(|client| client.address() == address);
                 previous.unwrap_or_else(|| {
@@ -40,11 +39,4 @@ impl MirrorLink {
         };
         current.insert((serial, client)).1.clone()
     }
-}
-
-/// Returns the newest descriptor of this server's organisation, and not that of one which has replaced it as `operator`.
-pub(crate) fn get_own_descriptor(node: &Node, operator: OperatorId) -> OperatorDescriptor {
-    let configured = node.deployment().get_operator(operator);
-    let newest = node.get_root_state().get_newest_deployment().get_operator(operator).clone();
-    if newest.ca_certificate_pem == configured.ca_certificate_pem { newest } else { configured.clone() }
 }

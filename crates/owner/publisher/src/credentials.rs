@@ -11,6 +11,10 @@ use tpir_table::{CREDENTIAL_KEY_PREFIX, MAX_KEY_BYTES, Record};
 
 use crate::history::get_unix_time_ms;
 
+/// The editor whose token the owner's key directory holds from the start.
+pub const FIRST_EDITOR_NAME: &str = "admin";
+/// Ends the token of a credential with key prefixes or an expiry time. The token's hash covers it.
+pub const LIMITED_TOKEN_SUFFIX: &str = "-limited";
 const MAX_NAME_BYTES: usize = 64;
 /// Of the key prefixes in a credential's record.
 const SCOPE_FORMAT: StorageFormat = StorageFormat(2);
@@ -35,6 +39,19 @@ pub(crate) struct Grant {
 pub fn generate_editor_token(name: &str) -> Result<String> {
     validate_name(name)?;
     Ok(format!("{name}.{}", hex::encode(rand::random::<[u8; 32]>())))
+}
+
+/// Fails unless `token` may enter a new table, where it has neither key prefixes nor an expiry time.
+///
+/// Only the former table held a credential's limits, and tokens of release 0.4.0 do not show whether they had any.
+pub fn check_first_token(token: &str) -> Result<()> {
+    let name = Credential::from_token(token)?.name;
+    ensure!(
+        name == FIRST_EDITOR_NAME && !token.ends_with(LIMITED_TOKEN_SUFFIX),
+        "a new table would give the credential {name} every key, without an expiry time. Name only the owner's \
+         keys/editor.toml, and issue the other credentials again with `tpir editor add`"
+    );
+    Ok(())
 }
 
 impl Credential {

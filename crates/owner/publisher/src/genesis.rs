@@ -95,6 +95,11 @@ pub fn create_table(
     Ok(manifest)
 }
 
+/// Returns whether `manifest` is a version 1 with [`TableOptions::has_lost_history`].
+pub(crate) fn is_created_from_export(manifest: &Manifest) -> bool {
+    manifest.version == GENESIS_VERSION && manifest.request_count > 0
+}
+
 /// Creates an empty data directory, from which the replica copies the table when it starts.
 pub fn initialize_data_directory(config: &Config) -> Result<()> {
     let directory = &config.data_directory;

@@ -35,7 +35,7 @@ mod version_plan;
 
 pub use build::{RecordSource, TablePlan};
 pub use config::{Config, EditSettings, HistorySettings, RaftSettings, load_signing_key};
-pub use credentials::generate_editor_token;
+pub use credentials::{FIRST_EDITOR_NAME, LIMITED_TOKEN_SUFFIX, check_first_token, generate_editor_token};
 pub use genesis::{TableOptions, create_table, initialize_data_directory};
 pub use owner_deployment::fetch_owner_deployment;
 pub use recovery_override::request_recovery;

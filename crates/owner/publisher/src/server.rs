@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::Result;
+use axum::Router;
+use axum::extract::State;
 use axum::middleware::{map_request_with_state, map_response};
 use axum::response::Response;
+use axum::routing::get;
 use tpir_migration::ArchivedData;
 use tpir_protocol::encode;
-use tpir_protocol::replication::{GROUP_HEADER, GROUP_MEMBERS_HEADER, GroupDescription};
+use tpir_protocol::replication::{GROUP_HEADER, GROUP_MEMBERS_HEADER, GroupDescription, SIGNER_PATH, SignerReply};
 use tpir_server_runtime::Node;
 
 use crate::config::Config;
@@ -50,6 +53,7 @@ pub async fn run(config: Config) -> Result<()> {
         .merge(history::build_router(&replica.table))
         .merge(leader::build_router(&replica))
         .merge(source_router)
+        .merge(Router::new().route(SIGNER_PATH, get(serve_signer)).with_state(replica.clone()))
         .merge(replica.recovery_override.clone().build_router());
 
     let run_member = async {
@@ -60,6 +64,14 @@ pub async fn run(config: Config) -> Result<()> {
         result
     };
     tokio::try_join!(node.serve(router), run_member).map(drop)
+}
+
+async fn serve_signer(State(replica): State<Arc<Replica>>) -> Vec<u8> {
+    encode(&SignerReply {
+        replica_index: replica.config.replica_index,
+        key: replica.signer.get_publisher_key(),
+        newest_version: replica.member.get_logged_version().max(replica.table.store.get_acknowledged_version()),
+    })
 }
 
 /// Returns only on a failure.

@@ -14,6 +14,7 @@ use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog, SourceClie
 use tpir_store::Store;
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
+use crate::genesis::is_created_from_export;
 use crate::raft::{LeaderId, Raft};
 use crate::replica::Replica;
 
@@ -30,7 +31,7 @@ pub enum Continuation {
     /// The first leader of a new table signs version 2 next.
     FirstLeader,
     Epoch,
-    /// The owner has accepted the loss of whatever is newer than the head.
+    /// The owner has accepted the loss of whatever is newer than the head, or has created the head from an export.
     ForcedEpoch {
         newest_signed_version: u64,
     },
@@ -84,6 +85,10 @@ pub async fn compare_with_mirrors(
         if version > head.version {
             tracing::warn!(own_version = head.version, version, "adopted a newer version from a mirror");
         } else if tally.has_quorum() {
+            // A backup of the exported table may have this table's id and keys, and all nodes follow the highest number.
+            if is_created_from_export(sources.table.store.get_view()?.get_manifest()) {
+                return Ok(Continuation::ForcedEpoch { newest_signed_version });
+            }
             return Ok(if tally.requires_epoch() { Continuation::Epoch } else { Continuation::FirstLeader });
         } else {
             sleep(RETRY_DELAY).await;

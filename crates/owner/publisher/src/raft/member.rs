@@ -18,7 +18,8 @@ use tpir_table::ManifestSigner;
 use tpir_transport::HttpClient;
 
 use super::disk_monitor::WRITE_TIMEOUT;
-use super::log_file::Header;
+use super::disowned_table::wait_for_successor_table;
+use super::log_file::{self, Header};
 use super::log_origin::LogOrigin;
 use super::log_store::LogStore;
 use super::network::NetworkFactory;
@@ -68,21 +69,30 @@ impl Member {
         sources: Arc<Sources>,
         signer: ManifestSigner,
     ) -> Result<Self> {
-        let log = LogStore::open(&config.data_directory, node.deployment().table_id)?;
+        let open_log = || {
+            let timeline = Timeline::new(LogStore::open(&config.data_directory, node.deployment().table_id)?);
+            let origin = LogOrigin::check(&config.data_directory, &timeline.summarize_log().1, &sources.table.store)?;
+            anyhow::Ok((timeline, origin))
+        };
+        let (mut timeline, mut origin) = open_log()?;
         let replica_count = node.deployment().publishers.len();
-        let stored_count = log.get_header().replica_count.unwrap_or(replica_count);
-        ensure!(
-            stored_count == replica_count,
-            "the deployment has {replica_count} publishers, but the Raft log belongs to a group of {stored_count}; \
-             see \"Change the publisher group\" in the runbook"
-        );
-        let timeline = Timeline::new(log.clone());
+        if let Some(stored_count) = timeline.log.get_header().replica_count.filter(|&count| count != replica_count) {
+            ensure!(
+                origin.may_have_lost_replies(),
+                "the deployment has {replica_count} publishers, but the Raft log belongs to a group of {stored_count}; \
+                 see \"Change the publisher group\" in the runbook"
+            );
+            // A restored log counts as a lost one anyway.
+            tracing::warn!(stored_count, replica_count, "discarding the restored Raft log of another group");
+            std::fs::remove_file(config.data_directory.join(log_file::FILE_NAME))?;
+            (timeline, origin) = open_log()?;
+        }
         Ok(Self {
             replica_index: config.replica_index,
             settings: config.raft,
             data_directory: config.data_directory.clone(),
-            origin: LogOrigin::check(&config.data_directory, &timeline.summarize_log().1, &sources.table.store)?,
-            log,
+            origin,
+            log: timeline.log.clone(),
             network: NetworkFactory::new(node, addresses, config.replica_index, timeline.clone()),
             timeline,
             signer,
@@ -201,8 +211,14 @@ impl Member {
         self.timeline.applied.borrow().committed_position
     }
 
+    /// Returns the highest version in the log, whether or not it is committed.
+    pub fn get_logged_version(&self) -> u64 {
+        self.timeline.summarize_log().1.logged_version
+    }
+
     /// Obtains the vote bound and a table, and replaces an obsolete log.
     pub async fn join_group(&self) -> Result<()> {
+        wait_for_successor_table(&self.sources, &self.log).await?;
         let peer_logs = PeerLogs::collect(&self.network, self.origin.may_have_lost_replies()).await;
         let own_log = self.timeline.summarize_log().1;
         let (bound, newest_log) = (peer_logs.compute_bound(own_log), peer_logs.find_newest(own_log));

@@ -1,6 +1,7 @@
 //! The Raft group, on openraft. Its members are the deployment's publishers, and never change.
 
 mod disk_monitor;
+mod disowned_table;
 mod envelope;
 mod log_file;
 mod log_origin;
