@@ -5,7 +5,7 @@ must name them.
 
 Cause: HighWaterMark::open and RootState::attach_file fail on another table's file, even beside an empty data directory.
 
-The script deletes the files that the runbook's paragraph names. --control deletes all of them.
+The script deletes the files that the runbook's procedure names. --control deletes all of them.
 """
 
 from fixture.cluster import run_scenario
@@ -13,7 +13,7 @@ from fixture.deployment import Deployment
 from fixture.scenario import CHECKOUT, IS_CONTROL, Verdict, wait_until
 
 RUNBOOK = (CHECKOUT / "docs/runbook.md").read_text()
-PROCEDURE = RUNBOOK.split("**Every publisher and mirror disk lost:**")[1].split("\n\n")[0]
+PROCEDURE = RUNBOOK.split("## Restore after a total loss\n")[1].split("\n## ")[0]
 
 
 def run_recreation(deployment: Deployment) -> Verdict:
