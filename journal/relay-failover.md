@@ -42,6 +42,23 @@ A reader cannot tell a false overload from a real one.
 A configuration with one URL usually names a CDN or a balancer for all relays, and its status 429 also limits single clients. Privacy ranks above
 availability, so its refusal stays final. The scenario `relay-refusals`, in which both relays refuse, therefore keeps its allowed outage.
 
+### The cost in a surge
+
+One host with GFNI, 400,000 x 1 KB, and two relays of 0.4.0. The scan servers shared one core, and all else two. `tpir bench --cold-share 1 --rate 550 --duration 8`
+offered about twice the peak, alternately with the old and the new client. The host was very busy: the hypervisor withheld 3 to 20 of its 32 cores, and the generator
+started up to 0.6 s late at p99. The figures give a direction and no more.
+
+| Relays | Client | Answered each second | Direct queries for each lookup | Refusals' p99 |
+|---|---|---|---|---|
+| One dead | 0.4.0 | 282, 344, 278 | 0, 0.008, 0 | 0.1, 0.4, 0.4 s |
+| One dead | New | 228, 244, 178 | 0.08, 0.06, 0.32 | 5.5, 8.5, 10.4 s |
+| Both up | 0.4.0 | 225, 221, 216 | 0.002, 0.002, 0.018 | 0.8, 4.4, 0.4 s |
+| Both up | New | 306, 222, 200 | 0, 0.005, 0.002 | 0.5, 3.9, 2.0 s |
+
+With both relays up, no difference shows. With one dead, the excess readers connect to the operators, which shed most of them: goodput falls by 20 to 35%, refusals
+take seconds, and 155 lookups timed out. Each such reader shows its address, even if it sends no query. Going direct at the first refusal was not measured.
+A third relay avoids this cost, since two refusals are final.
+
 ## Wrong guesses
 
 - A query that ran into its driver's timeout of 10 s looked like a closed connection, and got the free retry. It now counts as lost.
