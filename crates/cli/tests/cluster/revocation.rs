@@ -192,7 +192,7 @@ fn publish_neither_counts_nor_believes_a_revoked_node() {
     let row = table.lines().find(|line| line.starts_with(address.as_str())).unwrap();
     assert!(row.contains("certificate is revoked"), "{table}");
     let metrics_address = get_metrics_address(&fixture.find_process("scan-7-r0-s0"));
-    assert_eq!(fetch_metric(metrics_address, "tpir_certificate_revoked"), Some(1.0));
+    wait_until("the server reports it", || fetch_metric(metrics_address, "tpir_certificate_revoked") == Some(1.0));
 
     // Only the revoked server still serves a version of the key that is retired.
     fixture.stop_processes(Signal::KILL, |process| process.role == Role::Scan && process.name != "scan-7-r0-s0");
