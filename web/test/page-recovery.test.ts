@@ -16,6 +16,8 @@ import {
 import { waitUntil } from "./support/server.js";
 
 const LINK = `#key=${KIDNEY_GUIDE.key}`;
+/** `RelayedOutcome::Failed` for one operator, without a view. It follows the wire format's number. */
+const FAILED_OUTCOME = [2, 0b10, 0, 0];
 
 /** A message on the channel `timers` makes every pending timer of 25 s or more expire at once. */
 const TIMER_SCRIPT = `
@@ -145,6 +147,24 @@ describe("the page's recovery", () => {
         await visit.reader.page.evaluate('location.hash + document.getElementById("status").textContent'),
         "",
       );
+    });
+
+    test("repeats a query that the relay has failed to answer, with the same size for any key", async (context) => {
+      const sizeLists: number[][] = [];
+      for (const key of [KIDNEY_GUIDE.key, "absent"]) {
+        const [visit, sizes] = [await Visit.create(context, site, getBrowser()), [] as number[]];
+        visit.handleRequest = async (request) => {
+          if (request.path !== QUERY_PATH) return forwardRequest(request);
+          const reply = await request.fetchReply();
+          if (sizes.push(request.bodyByteCount) > 1) return sendReply(request, reply);
+          sendReply(request, { ...reply, body: Buffer.from([reply.body[0] ?? 0, ...FAILED_OUTCOME]) });
+        };
+        await visit.loadPage(`#key=${key}`);
+        await visit.reader.waitForOutcome();
+        assert.deepEqual([await visit.reader.getText("#alert"), sizes.length > 1], ["", true]);
+        sizeLists.push(sizes.slice(0, 2));
+      }
+      assert.deepEqual(sizeLists[1], sizeLists[0]);
     });
 
     // Firefox has no request streams.

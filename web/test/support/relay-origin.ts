@@ -38,6 +38,8 @@ export interface OriginRequest {
   response: ServerResponse;
   /** Whether the reply has been sent or the browser has cancelled it. */
   isClosed: boolean;
+  /** 0 until `fetchReply` has read the body. */
+  bodyByteCount: number;
   fetchReply(): Promise<UpstreamReply>;
 }
 
@@ -122,6 +124,7 @@ export class Visit {
     const fetchReply = async (): Promise<UpstreamReply> => {
       const url = new URL(path, path.startsWith("/v1/") ? site.relayUrl : site.pageUrl);
       const requestBody = method === "POST" ? await buffer(incoming) : null;
+      request.bodyByteCount = requestBody?.length ?? 0;
       const reply = await fetch(url, { method, headers: { "accept-encoding": "identity" }, body: requestBody });
       const body = Buffer.from(await reply.arrayBuffer());
       return {
@@ -130,7 +133,7 @@ export class Visit {
         body: path === "/" ? Buffer.from(body.toString().replaceAll(PLACEHOLDER_URL, this.url)) : body,
       };
     };
-    const request = { method, path, response, isClosed: false, fetchReply };
+    const request = { method, path, response, isClosed: false, bodyByteCount: 0, fetchReply };
     response.on("error", () => {}).once("close", () => (request.isClosed = true));
     this.requests.push(request);
     return request;
