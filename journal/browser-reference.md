@@ -18,7 +18,7 @@ difference, except a moved dose or a missing word. A model wrote the generator a
 | A rule for each finding, such as pairing lines from the bottom | Not built. A wrapped label and a blank line would each need another |
 | The whole record at a desktop's width | Not built. Every paragraph would scroll |
 | The record's CSS in a frame or shadow root | Not built, for the reasons in [record-css.md](record-css.md) |
-| A closed list of declarations that the browser applies, and a desktop layout only for rows whose lines are paired (chosen) | No difference in 501 seeds in Chromium and 401 in Firefox |
+| A closed list of declarations that the browser applies, and a desktop layout only for rows whose lines are paired (chosen) | One difference in about 1,200 seeds, each in at least one browser. A notice had widened a column and wrapped another row, which now gets a frame. Then none in 421 further seeds in Chromium |
 
 - **One scale for all lengths.** An absolute length becomes a multiple of `--px`, so a table shrinks as a whole, also on paper. `zoom` would be simpler, but Firefox 100 lacks it.
 - **The browser decides between two layouts.** A table with paired rows is measured at its desktop width, and with those rows unwrapped and no widths. The second is used if no line moves.

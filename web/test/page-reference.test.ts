@@ -9,6 +9,8 @@ import { describeRenderer, type RendererTab } from "./support/renderer.js";
 import { type Comparison, compareWords } from "./support/word-differences.js";
 
 const SEED_COUNT = Number(process.env.REFERENCE_SEED_COUNT ?? 60);
+/** In this record, a notice widens a column, which wraps the lines of another row. */
+const REGRESSION_SEEDS = [1188];
 const PHONE_WIDTH = 360;
 const BLANK_LINE = '<p style="margin:0;height:11pt"><span></span></p>';
 
@@ -90,13 +92,13 @@ describe("an HTML record beside the browser's own drawing", () => {
     test("has no unmarked difference in generated exports, and causes no request", async (context) => {
       const failures = [];
       const totals = { sharedLineCount: 0, wordCount: 0, framedWordCount: 0 };
-      for (let seed = 0; seed < SEED_COUNT; seed++) {
+      for (const seed of [...Array(SEED_COUNT).keys(), ...REGRESSION_SEEDS]) {
         const comparison = await compareDrawings(getTab(), generateHtml(seed));
         if (comparison.differences.length > 0)
           failures.push(`seed ${seed}: ${comparison.differences.slice(0, 3).join("; ")}`);
         for (const name of Object.keys(totals) as (keyof typeof totals)[]) totals[name] += comparison[name];
       }
-      context.diagnostic(`${failures.length} of ${SEED_COUNT} records differ: ${JSON.stringify(totals)}`);
+      context.diagnostic(`${failures.length} records differ: ${JSON.stringify(totals)}`);
       assert.deepEqual(failures, []);
       assert.deepEqual(getTab().unexpectedRequests, []);
       // Frames on everything would also pass the comparison.
