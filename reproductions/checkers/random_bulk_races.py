@@ -14,6 +14,7 @@ import signal
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from checker_support import Action, list_crashed_nodes, repeat_actions
@@ -207,15 +208,17 @@ class Run:
             return bool(self.client.call_leader("/v1/table")[1].get("unindexed_record_count") == 0)
 
         wait_until(is_exhaustive, deadline - time.monotonic())
-        pending_keys = [key for key in titles if edit_versions[key]]
-        self.counts["current titles"] = len(pending_keys)
-        while pending_keys:
-            key = pending_keys.pop()
-            hits = self.search_term(titles[key].split()[-1])
-            if hits is None and time.monotonic() < deadline + 600:
-                pending_keys.append(key)
-            elif (key, titles[key]) not in (hits or []):
+
+        def search_for_key(key: str) -> None:
+            while (hits := self.search_term(titles[key].split()[-1])) is None and time.monotonic() < deadline + 600:
+                time.sleep(0.1)
+            if (key, titles[key]) not in (hits or []):
                 self.violations.append(f"C9: a search for {titles[key]!r} misses {key}")
+
+        edited_keys = [key for key in titles if edit_versions[key]]
+        log_message(f"searching for {len(edited_keys)} current titles")
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(search_for_key, edited_keys))
 
     def check_record(self, deadline: float) -> None:
         """`deadline` is the monotonic time at which searches must find every record."""

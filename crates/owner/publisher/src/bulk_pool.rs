@@ -29,3 +29,8 @@ pub fn run_in_bulk_pool<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'st
     spawn_in_bulk_pool(move || drop(sender.send(catch_unwind(AssertUnwindSafe(task)))));
     async { receiver.await.expect("the pool runs every task").unwrap_or_else(|panic| resume_unwind(panic)) }
 }
+
+/// Like [`run_in_bulk_pool`], for a thread that may block.
+pub fn block_on_bulk_pool<T: Send>(task: impl FnOnce() -> T + Send) -> T {
+    POOL.install(task)
+}

@@ -13,9 +13,13 @@ use super::authentication::Caller;
 use super::history::open_history_at;
 use super::state::run_blocking;
 use super::state::run_long_read;
+use crate::bulk_pool::block_on_bulk_pool;
 use crate::index::are_replicas_upgraded;
 use crate::rejection::create_invalid_error;
 use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
+
+/// A read of more history chunks leaves the threads of single edits free.
+const MAX_SHORT_READ_CHUNK_COUNT: usize = 256;
 
 /// Returns why `request` may not declare what it does, if it may not.
 pub async fn check_declarations(caller: &Caller, request: &Request) -> Result<Option<ErrorReply>, ErrorReply> {
@@ -77,7 +81,9 @@ pub async fn restore_former_declarations(
     let undo = undo.map(|(key, put)| (key.clone(), put.record.clone()));
     let (view, _) = caller.read_newest_view().await?;
     let history = open_history_at(caller, &view).await?;
-    let progress = history.progress.clone();
+    let (progress, keys) = (history.progress.clone(), Vec::from_iter(value_hashes.keys().cloned()));
+    let check_length = move || Ok((is_import || history.count_chunks(&keys[0])? > MAX_SHORT_READ_CHUNK_COUNT, history));
+    let (is_long_read, history) = run_blocking(check_length).await?;
     let read_history = move || {
         let read_record = |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
         if let Some((key, record)) = undo
@@ -97,8 +103,11 @@ pub async fn restore_former_declarations(
         }
         history.find_former_declarations(&value_hashes, read_record).map(Ok)
     };
-    let result =
-        if is_import { run_long_read(progress, read_history).await? } else { run_blocking(read_history).await? };
+    let result = if is_long_read {
+        run_long_read(progress, || block_on_bulk_pool(read_history)).await?
+    } else {
+        run_blocking(read_history).await?
+    };
     match result {
         Ok(declarations) => {
             for (key, declaration) in declarations {

@@ -160,6 +160,7 @@ async fn apply_page(
                 Err(ErrorReply { code: ErrorCode::TooLarge, operation_index: None, .. }) if part.len() > 1 => {
                     parts.extend(part.chunks(part.len().div_ceil(2)));
                 }
+                Err(ErrorReply { code: ErrorCode::Overloaded, .. }) => parts.push(part),
                 Err(ErrorReply { code, message, operation_index: Some(index) }) => {
                     return Err(ErrorReply::new(
                         code,

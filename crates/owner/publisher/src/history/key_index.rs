@@ -121,6 +121,11 @@ impl HistoryReader {
         Ok(keys.iter().copied().filter(|key| !unedited_fingerprints.contains(&compute_fingerprint(key))).collect())
     }
 
+    /// Returns an upper bound on the chunks that hold `key`. Decompresses nothing.
+    pub fn count_chunks(&self, key: &str) -> Result<usize> {
+        Ok(self.find_chunk_ids(&[key], 0)?.len())
+    }
+
     /// Returns a superset of the chunks that hold one of `keys` from `min_version` on, oldest first.
     fn find_chunk_ids(&self, keys: &[&str], min_version: u64) -> Result<Vec<ChunkId>> {
         self.search_index(keys, min_version, |chunk_id, _| chunk_id)

@@ -1,6 +1,7 @@
 //! Planning one version from the queued requests. Blocks.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Add;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use crate::index_backlog::IndexBacklog;
 use crate::index_cache::IndexCache;
 use crate::local_table::{LocalTable, Planners};
 use crate::quota::{Quota, Usage, create_quota_key};
-use crate::raft::Proposal;
+use crate::raft::{OversizedVersion, Proposal};
 use crate::rejection::{convert_table_error, create_unauthorized_error};
 use crate::session::{Change, ConditionalEdit, Outcome, Request, RequestClass, ResolvedAction, Session};
 use crate::version_plan::{PlanError, PreparedEdits, RecordEdit, RowCache, VersionPlan};
@@ -149,7 +150,7 @@ pub fn build_batch(
     let PreparedBulk { requests: mut bulk_requests, index_cache, .. } = bulk;
     let mut builder = BatchBuilder::new(&base, &rows, settings, version)?;
 
-    let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
+    let (mut replies, mut request_bytes, mut cumulative_bytes) = (Vec::new(), Vec::new(), [0; 2]);
     for class in RequestClass::ALL {
         let (limit, request_count) = match class {
             // Later arrivals wait for the next version, so that planning ends under any load.
@@ -165,6 +166,7 @@ pub fn build_batch(
         while builder.has_room(limit)
             && let Some(mut queued) = requests.find(|queued| !queued.reply.is_closed())
         {
+            let old_bytes = builder.plan.count_changed_bytes();
             let decision = builder.add_request(&mut queued.request);
             is_version_required |= matches!(decision, Ok(Decision::Applied { .. } | Decision::Incomplete));
             let newest_version = if is_version_required { version } else { head.version };
@@ -187,14 +189,23 @@ pub fn build_batch(
                 Err(RequestError::Internal(error)) => return Err(error),
             };
             replies.push((queued.reply, outcome));
+            request_bytes.push(builder.plan.count_changed_bytes().saturating_sub(old_bytes));
         }
         builder.plan.flush_index_changes()?;
         cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
     bulk_requests.into_iter().rev().for_each(|queued| queue.push_front(queued));
     let compressed_list_count = *builder.plan.compressed_list_count.get_mut();
-    let built =
-        is_version_required.then(|| builder.build_proposal_with_history(table, &base.planners, &rows)).transpose()?;
+    let built = is_version_required.then(|| builder.build_proposal_with_history(table, &base.planners, &rows));
+    let built = match built.transpose() {
+        // Only the finished version shows how many records placement has moved.
+        Err(error) if error.is::<OversizedVersion>() && !replies.is_empty() => {
+            let outcomes = replies.iter_mut().map(|(_, outcome)| outcome);
+            reject_oversized_version(outcomes.zip(request_bytes), head.version, &error.to_string());
+            None
+        }
+        built => built?,
+    };
     let (proposal, total_bytes) = built.map_or((None, 0), |(proposal, total_bytes)| (Some(proposal), total_bytes));
     // The plan's figures are upper bounds, so they only apportion the total.
     let [interactive_bound, total_bound] = cumulative_bytes;
@@ -203,6 +214,24 @@ pub fn build_batch(
     // Freeing a large cache takes long enough to delay the version.
     spawn_in_bulk_pool(move || drop(index_cache));
     Ok(Batch { proposal, replies, cost, compressed_list_count })
+}
+
+/// Replaces each outcome that depends on a version after `head_version`. `outcomes` have the bytes that their requests
+/// changed. The largest request is too large, and the others may be repeated.
+fn reject_oversized_version<'a>(
+    outcomes: impl Iterator<Item = (&'a mut Outcome, usize)>,
+    head_version: u64,
+    reason: &str,
+) {
+    let mut outcomes = Vec::from_iter(outcomes.filter(|(outcome, _)| outcome.version > head_version));
+    outcomes.sort_by_key(|&(_, byte_count)| Reverse(byte_count));
+    for (index, (outcome, _)) in outcomes.into_iter().enumerate() {
+        let error = match index {
+            0 => ErrorReply::new(ErrorCode::TooLarge, format!("with the records that the request moves, {reason}")),
+            _ => ErrorReply::new(ErrorCode::Overloaded, "another request of the same version was too large"),
+        };
+        *outcome = Outcome { version: head_version, result: Err(error) };
+    }
 }
 
 /// Plans copies of the leading `requests` and discards the plan, which fills `index_cache`. Returns how many of them one
@@ -737,5 +766,19 @@ impl From<PlanError> for RequestError {
                 Self::Internal(error.into())
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_oversized_version_rejects_its_largest_request_and_lets_the_others_be_repeated() {
+        let mut outcomes = [8, 5, 8, 8].map(|version| Outcome { version, result: Ok(Vec::new()) });
+        reject_oversized_version(outcomes.iter_mut().zip([10, 0, 900, 20]), 7, "too large");
+        let (overloaded, too_large) = (Some(ErrorCode::Overloaded), Some(ErrorCode::TooLarge));
+        let actual = outcomes.map(|outcome| (outcome.version, outcome.result.err().map(|error| error.code)));
+        assert_eq!(actual, [(7, overloaded), (5, None), (7, too_large), (7, overloaded)]);
     }
 }

@@ -21,4 +21,4 @@ pub use log_store::LogStore;
 pub use member::Member;
 pub use routes::build_router;
 pub use state_machine::Raft;
-pub use types::{LeaderId, Proposal};
+pub use types::{LeaderId, OversizedVersion, Proposal};

@@ -23,6 +23,13 @@ pub type LeaderId = LeaderIdOf<TypeConfig>;
 pub type SnapshotMeta = SnapshotMetaOf<TypeConfig>;
 pub type Snapshot = SnapshotOf<TypeConfig, Checkpoint>;
 
+const MAX_CHANGE_BYTES: usize = MAX_VERSIONS_REPLY_BYTES / 4 * 3;
+
+/// Has the size of the version's changes.
+#[derive(Debug, thiserror::Error)]
+#[error("the version has {0} bytes; the limit is {MAX_CHANGE_BYTES}")]
+pub struct OversizedVersion(pub usize);
+
 /// An unsigned version. It fixes the manifest's bytes, so every replica signs the same manifest once it is committed.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
@@ -55,15 +62,10 @@ impl Checkpoint {
 }
 
 impl Proposal {
-    /// Fails if the version is too large to replicate, which would stop the table for good once it is committed.
+    /// Fails with [`OversizedVersion`] if the version is too large to replicate, which would stop the table for good once it is committed.
     pub fn new(manifest: Manifest, change: &TableChange) -> anyhow::Result<Self> {
-        const MAX_BYTES: usize = MAX_VERSIONS_REPLY_BYTES / 4 * 3;
         let changes = change.encode();
-        anyhow::ensure!(
-            changes.len() <= MAX_BYTES,
-            "the version has {} bytes; the limit is {MAX_BYTES}",
-            changes.len()
-        );
+        anyhow::ensure!(changes.len() <= MAX_CHANGE_BYTES, OversizedVersion(changes.len()));
         Ok(Self { manifest: manifest.into(), changes: changes.into(), history: None })
     }
 
