@@ -39,7 +39,7 @@ fn opens_link(address: &str, tls: &TlsClientConfig) -> bool {
     let ((_requests, outgoing_frames), mut has_frame) = (tokio::sync::mpsc::channel(1), false);
     let link = run_relay_link(address, tls, outgoing_frames, |frame| {
         has_frame = LinkReply::decode_frame(&frame).is_ok();
-        Err("one frame suffices".into())
+        Err::<(), _>("one frame suffices".into())
     });
     _ = Runtime::new().unwrap().block_on(link);
     has_frame

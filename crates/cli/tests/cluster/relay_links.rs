@@ -5,10 +5,13 @@
 mod link_proxy;
 
 use std::collections::BTreeMap;
+use std::net::TcpStream;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::http::Request;
+use bytes::Bytes;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 use tpir_client::{Client, ClientConfig, RefusalReason};
@@ -20,6 +23,8 @@ use tpir_protocol::relay::{
     KeyList, MAX_VIEW_REPLY_BYTES, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery, RelayedReply, View, ViewReply,
     get_complete_view_path, hash_part,
 };
+use tpir_protocol::relay_link::LinkReply;
+use tpir_protocol::root::RootUpdate;
 use tpir_protocol::sealing::{KeyId, QueryContext, SealedQuery};
 use tpir_protocol::{decode, encode};
 use tpir_table::{MatrixId, SignedManifest, VerifiedManifest};
@@ -367,4 +372,40 @@ fn a_backlog_at_three_operators_makes_the_relay_refuse_new_readers_and_one_at_tw
         (0..).zip(&results).any(|(serial, &result)| result == expected_result && cluster.has_received(5, serial))
     };
     assert!(was_forwarded(QueryResult::Admitted) && !was_forwarded(QueryResult::Status429));
+}
+
+#[test]
+fn a_relay_reads_an_operators_flood_of_frames_slowly_and_serves_lookups() {
+    /// Of 100 KB each. The sockets' buffers hold far fewer than half.
+    const FRAME_COUNT: usize = 1000;
+    let cluster = ProxiedCluster::start(&[7]);
+    let chain = decode(&encode(&vec![vec![0u8; 100_000]])).unwrap();
+    let frame = Bytes::from(encode(&LinkReply::Root(RootUpdate { chain, operators: Vec::new() })));
+    let replies = cluster.proxies[&7].replies.lock().clone().unwrap();
+    (0..FRAME_COUNT).for_each(|_| replies.try_send(frame.clone()).unwrap());
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while Instant::now() < deadline {
+        let queued_count = replies.max_capacity() - replies.capacity();
+        assert!(queued_count > FRAME_COUNT / 2, "only {queued_count} frames are still queued");
+        cluster.assert_lookup_succeeds();
+    }
+}
+
+#[test]
+fn a_relay_that_shuts_down_still_replies_to_its_open_queries() {
+    let cluster = ProxiedCluster::start(&[7]);
+    restart_relay(&cluster.fixture, |config| config.node.drain_seconds = 0);
+    let (encoder, relay) = (cluster.create_query_encoder(), cluster.fixture.find_process("relay-0"));
+    let address = relay.load_config().unwrap().get_node_config().listen;
+    cluster.set_faults(&[7], Faults { query_handling: QueryHandling::Drop, ..Faults::default() });
+    let open_query = (0..100).find_map(|serial| {
+        let task = cluster.runtime.spawn(cluster.send_query(encoder.encode_query(&[7], serial)));
+        wait_until("the query is forwarded or shed", || cluster.has_received(7, serial) || task.is_finished());
+        (!task.is_finished()).then_some(task)
+    });
+    relay.send_signal(Signal::TERM).unwrap();
+    wait_until("the relay stops listening", || TcpStream::connect(address).is_err());
+    // The relay replies once it sees that the link has closed.
+    cluster.fixture.find_process("scan-7-r0-s0").send_signal(Signal::KILL).unwrap();
+    assert_eq!(cluster.runtime.block_on(open_query.unwrap()).unwrap(), QueryResult::Admitted);
 }

@@ -246,7 +246,8 @@ fn a_relay_serves_an_exported_page() {
         assert_eq!(reply.headers().get("content-encoding").map(|value| value.to_str().unwrap()), coding);
         assert_eq!(reply.headers()["cache-control"], "public, max-age=31536000, immutable");
         assert_eq!(reply.headers()["content-type"], "application/wasm");
-        assert!(reply.headers().get_all("vary").iter().any(|name| name == "accept-encoding"));
+        // nginx before 1.23 reads only the last `Vary` line.
+        assert_eq!(Vec::from_iter(reply.headers().get_all("vary")), ["accept-encoding"]);
     }
     assert_eq!(client.send_request("GET", "/../relay-0/node.key", &[]).status(), 404);
 }

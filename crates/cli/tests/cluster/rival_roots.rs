@@ -29,7 +29,7 @@ fn rotate_stolen_root_key() -> (Fixture, RootUpdate) {
 }
 
 /// Offers `update` to the node `name`. Returns the hash of its document, or `None` if it refuses the request.
-fn exchange_root(fixture: &Fixture, name: &str, update: Option<RootUpdate>) -> Option<Hash> {
+pub fn exchange_root(fixture: &Fixture, name: &str, update: Option<RootUpdate>) -> Option<Hash> {
     let address = fixture.find_process(name).load_config().unwrap().get_node_config().listen;
     wait_until("the node listens", || TcpStream::connect(address).is_ok());
     let tls = TlsClientConfig::new(&fixture.read_file(&format!("{name}/ca.crt")), None).unwrap();

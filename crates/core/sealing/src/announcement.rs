@@ -81,6 +81,12 @@ impl<'a> AnnouncementVerifier<'a> {
         Self { root, root_hash: root.compute_hash(), unix_time }
     }
 
+    /// Returns a verifier for the announcements of the document with `root_hash`, which keeps this one's revocations.
+    /// Only a relay may use it: a reader seals under no other document than its newest.
+    pub fn with_root_hash(&self, root_hash: Hash) -> Self {
+        Self { root_hash, ..*self }
+    }
+
     /// Checks that a node of `operator` has signed `announcement` for `key`, and that it is current. The caller must
     /// check that the root document has not removed `operator`.
     pub fn verify_announcement(

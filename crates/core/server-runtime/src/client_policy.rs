@@ -90,7 +90,8 @@ impl ClientPolicies {
 
 fn create_builder(max_request_count: u32, stream_window_bytes: u32, max_frame_bytes: u32) -> Builder<TokioExecutor> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_HTTP1_BUFFER_BYTES);
+    // hyper's header timeout also runs between requests. `idle_timeout_seconds` closes a connection with incomplete headers.
+    builder.http1().header_read_timeout(None).max_buf_size(MAX_HTTP1_BUFFER_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -104,4 +105,29 @@ fn create_builder(max_request_count: u32, stream_window_bytes: u32, max_frame_by
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
     builder
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::response::Response;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_http1_builder_leaves_an_idle_connection_open() {
+        let (mut client, server) = tokio::io::duplex(4096);
+        tokio::spawn(async move {
+            let service = service_fn(|_| async { anyhow::Ok(Response::new(Body::empty())) });
+            _ = create_builder(1, 1 << 16, 1 << 14).serve_connection(TokioIo::new(server), service).await;
+        });
+        for _ in 0..2 {
+            client.write_all(b"GET / HTTP/1.1\r\nHost: relay\r\n\r\n").await.unwrap();
+            assert_ne!(client.read(&mut [0; 4096]).await.unwrap(), 0);
+            tokio::time::sleep(Duration::from_secs(3600)).await;
+        }
+    }
 }

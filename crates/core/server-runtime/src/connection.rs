@@ -72,6 +72,8 @@ impl HttpService {
             .allow_methods([Method::GET, Method::POST])
             .allow_headers([header::CONTENT_TYPE])
             .expose_headers([ADVICE_HEADER, tpir_protocol::relay::PARTS_HEADER].map(HeaderName::from_static))
+            // These headers are constant, and nginx before 1.23 reads only the last of several `Vary` lines.
+            .vary([])
             .max_age(PREFLIGHT_MAX_AGE);
         Self {
             browser_router: router.clone().layer(cors).with_state(()),

@@ -22,7 +22,7 @@ use tpir_pir::OperatorId;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{StorageFormat, decode, encode};
-use tpir_table::{ManifestVerifier, RootChain, RootDocument, TableError};
+use tpir_table::{ManifestVerifier, RootChain, RootDocument, TableError, VerifiedChain};
 use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
 
 use crate::PeerIdentity;
@@ -183,6 +183,12 @@ impl RootState {
     /// Returns the newest chain. Its operators are the signed ones unless they come from an edited deployment file.
     pub fn get_update(&self) -> RootUpdate {
         self.update.lock().0.clone()
+    }
+
+    /// Verifies `chain` from the deployment file's first root key, so that it may end in an older document than this node's.
+    pub fn verify_whole_chain(&self, chain: &RootChain) -> Option<VerifiedChain> {
+        let first = RootDocument::from_single_key(self.deployment.table_id, self.deployment.publisher_key);
+        first.verify_chain(chain).ok()?
     }
 
     pub(crate) fn get_chain_after(&self, serial: u64) -> RootChain {

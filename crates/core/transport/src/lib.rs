@@ -32,7 +32,7 @@ pub use egress::{Egress, EgressSample};
 pub use error::{BoxError, NetError};
 pub use frames::{FrameStream, create_frame_body, read_frames};
 pub use identity::{Identity, IdentityFiles};
-pub use relay_link::{exchange_frames, run_relay_link};
+pub use relay_link::{ReadPause, exchange_frames, run_relay_link};
 pub use revocations::{KeyHash, Revocations, hash_certificate_key};
 pub use socket::{BufferedSocket, SocketDriver};
 pub use tcp_info::{TcpInfo, read_tcp_info};

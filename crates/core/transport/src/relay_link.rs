@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::codec::LengthDelimitedCodec;
 use tpir_protocol::relay_link::{LINK_PROTOCOL, MAX_LINK_REPLY_BYTES};
@@ -20,12 +20,22 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The frames that are ready together are sent in TLS records of full size, up to this many bytes at a time.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
 
+/// What a frame handler may return: the time before which no further frame is read.
+#[derive(Default)]
+pub struct ReadPause(pub Option<Instant>);
+
+impl From<()> for ReadPause {
+    fn from((): ()) -> Self {
+        Self::default()
+    }
+}
+
 /// Connects to the scan server at `address`, and then calls [`exchange_frames`]. Fails once the server's key is revoked.
-pub async fn run_relay_link(
+pub async fn run_relay_link<T: Into<ReadPause>>(
     address: &str,
     tls: &TlsClientConfig,
     outgoing_frames: mpsc::Receiver<Bytes>,
-    handle_frame: impl FnMut(Bytes) -> Result<(), BoxError>,
+    handle_frame: impl FnMut(Bytes) -> Result<T, BoxError>,
 ) -> Result<(), BoxError> {
     let mut config = rustls::ClientConfig::clone(&tls.config);
     config.alpn_protocols = vec![LINK_PROTOCOL.into()];
@@ -47,18 +57,21 @@ pub async fn run_relay_link(
 }
 
 /// Sends `outgoing_frames` and passes each received frame to `handle_frame`, until either direction ends or fails.
-pub async fn exchange_frames(
+pub async fn exchange_frames<T: Into<ReadPause>>(
     stream: impl AsyncRead + AsyncWrite,
     max_received_frame_bytes: usize,
     mut outgoing_frames: mpsc::Receiver<Bytes>,
-    mut handle_frame: impl FnMut(Bytes) -> Result<(), BoxError>,
+    mut handle_frame: impl FnMut(Bytes) -> Result<T, BoxError>,
 ) -> Result<(), BoxError> {
     let (reader, writer) = tokio::io::split(stream);
     let receive_frames = async {
         let mut frames =
             pin!(LengthDelimitedCodec::builder().max_frame_length(max_received_frame_bytes).new_read(reader));
         while let Some(frame) = frames.try_next().await? {
-            handle_frame(frame.freeze())?;
+            let ReadPause(resume_at) = handle_frame(frame.freeze())?.into();
+            if let Some(time) = resume_at {
+                sleep_until(time).await;
+            }
         }
         Ok(())
     };

@@ -23,6 +23,7 @@ mod query;
 mod query_ages;
 mod rate;
 mod relayed;
+mod root_offers;
 mod routes;
 mod served_versions;
 mod server;

@@ -27,6 +27,7 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::mirror_link::MirrorLink;
 use crate::relayed::{RelayService, SealingKeys};
+use crate::root_offers::offer_roots;
 use crate::routes::{create_router, get_status};
 use crate::state_files::StateFiles;
 
@@ -117,6 +118,8 @@ async fn serve(
         tokio::spawn(
             node.shutdown_token().run_until_cancelled_owned(sealing_keys.clone().follow_mirror(mirror.clone())),
         );
+        let root_offers = offer_roots(node.clone(), mirror.clone(), sealing_keys.clone());
+        tokio::spawn(node.shutdown_token().run_until_cancelled_owned(root_offers));
     }
     node.follow_root_of_mirror(move || mirror.get_client())?;
     let instance_id = rand::random();

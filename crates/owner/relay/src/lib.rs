@@ -8,6 +8,7 @@ mod audit;
 mod avoidance;
 mod config;
 mod forwarding;
+mod known_root;
 mod latency;
 mod link;
 mod metrics;
@@ -20,6 +21,7 @@ mod routes;
 mod sampler;
 mod state;
 mod view;
+mod work_budget;
 
 use std::sync::Arc;
 
@@ -67,9 +69,10 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
     let admission = Admission::new(operators.clone(), node.load_controller().clone());
     let publisher = ViewPublisher::new(node.clone(), operators.clone(), admission.clone(), metrics.clone());
     let views = publisher.get_views();
-    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(operators.clone().maintain_links(node.clone())));
-    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(publisher.publish_views()));
-    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(admission.clone().monitor_backlog()));
+    // These end with the runtime. The queries that are open when the shutdown token is cancelled still need them.
+    tokio::spawn(operators.clone().maintain_links(node.clone()));
+    tokio::spawn(publisher.publish_views());
+    tokio::spawn(admission.clone().monitor_backlog());
 
     let relay = Relay {
         operators,

@@ -20,6 +20,7 @@ use tpir_transport::ClientId;
 use crate::avoidance::Avoidance;
 use crate::link::Link;
 use crate::replica_choice::draw_replica;
+use crate::work_budget::WorkBudget;
 
 const LINK_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the requests that wait for the sockets of one operator, so that one which stops reading affects no other.
@@ -41,6 +42,7 @@ pub(crate) struct Operator {
     /// In the order of their addresses, on which all relays agree.
     pub links: ArcSwap<Vec<Arc<Link>>>,
     queue_permits: Arc<Semaphore>,
+    work_budget: Arc<WorkBudget>,
     resend_budget: Mutex<f64>,
     suspicion: Mutex<Avoidance>,
 }
@@ -117,7 +119,8 @@ impl Operators {
             if links.tasks.len() < MAX_ENDPOINT_COUNT && links.tasks.iter().all(|(link, _)| link.address != address) {
                 let tls = node.create_peer_tls(&descriptor.ca_certificate_pem)?;
                 let link = Link::new(address, self.changes.clone(), operator.queue_permits.clone());
-                let task = tokio::spawn(link.clone().maintain_connection(tls, self.root.clone(), descriptor.id));
+                let (root, budget) = (self.root.clone(), operator.work_budget.clone());
+                let task = tokio::spawn(link.clone().maintain_connection(tls, root, descriptor.id, budget));
                 links.tasks.push((link, AbortOnDropHandle::new(task)));
             }
             Ok(())
@@ -133,6 +136,7 @@ impl Operator {
         Self {
             links: ArcSwap::default(),
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            work_budget: Arc::default(),
             resend_budget: Mutex::new(MAX_SAVED_RESEND_COUNT),
             suspicion: Mutex::default(),
         }

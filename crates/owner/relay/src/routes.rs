@@ -50,7 +50,7 @@ fn get_view(relay: &Relay, included_matrix: Option<MatrixId>) -> (HeaderMap, Cac
     let reply = included_matrix.map_or(&view.reply, |matrix| &view.complete_replies[matrix]);
     let parts_header = view.parts_header.clone().filter(|_| included_matrix.is_none());
     let headers = HeaderMap::from_iter(parts_header.map(|value| (HeaderName::from_static(PARTS_HEADER), value)));
-    // A view lacks a quorum briefly after each root document, and readers wait for less than a cache would keep it.
+    // A view may lack a quorum only briefly, and readers wait for less than a cache would keep it.
     let cache_control = if view.is_usable() { VIEW_CACHE_CONTROL } else { "no-store" };
     (headers, ([(header::CACHE_CONTROL, cache_control)], reply.clone()))
 }

@@ -49,6 +49,8 @@ pub struct LinkProxy {
     pub faults: Mutex<Faults>,
     /// The ciphertexts of all queries that the relay has sent to this operator.
     pub ciphertexts: Mutex<HashSet<Vec<u8>>>,
+    /// The queue of frames towards the relay, on the latest link.
+    pub replies: Mutex<Option<mpsc::Sender<Bytes>>>,
     acceptor: TlsAcceptor,
     server_address: String,
     /// Authenticates as `relay-0` to the scan server.
@@ -74,6 +76,7 @@ impl LinkProxy {
         let proxy = Arc::new(Self {
             faults: Mutex::default(),
             ciphertexts: Mutex::default(),
+            replies: Mutex::default(),
             acceptor: Arc::new(tls).into(),
             server_address: config.node.listen.to_string(),
             relay_tls: create_tls(fixture, &operator.ca_certificate_pem, Some("relay-0")),
@@ -93,6 +96,7 @@ impl LinkProxy {
         let stream = self.acceptor.accept(stream).await?;
         let [(requests, outgoing_requests), (replies, outgoing_replies)] =
             [(); 2].map(|()| mpsc::channel(MAX_QUEUED_FRAME_COUNT));
+        *self.replies.lock() = Some(replies.clone());
         let send_reply = |reply: &LinkReply| replies.try_send(Bytes::from(encode(reply)));
         let handle_request = |frame: Bytes| {
             if let LinkRequest::Query { id, sealed, .. } = decode(&frame)? {

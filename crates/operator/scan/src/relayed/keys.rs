@@ -16,7 +16,7 @@ use crate::feed::WarningLog;
 use crate::lease::Timestamp;
 use crate::mirror_link::MirrorLink;
 
-/// Readers cannot use this operator from a new root document until the next poll, so the interval is short.
+/// Readers who have a new root document cannot use this operator until the next poll, so the interval is short.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A key is erased this long after its last announcement has expired. A query may be under way until then.
@@ -55,7 +55,7 @@ impl SealingKeys {
         self.0.read().iter().map(|key| key.id).collect()
     }
 
-    pub(super) fn get_announced_key(&self) -> Option<AnnouncedKey> {
+    pub(crate) fn get_announced_key(&self) -> Option<AnnouncedKey> {
         self.0.read().first().map(|key| key.announced_key.clone())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use tpir_pir::OperatorId;
 use tpir_protocol::encode;
 use tpir_protocol::lookup::Refusal;
@@ -14,9 +14,11 @@ use tpir_protocol::relay_link::{
     HEARTBEAT_INTERVAL, KEEP_ALIVE_INTERVAL, LinkRefusal, LinkReply, LinkRequest, RequestId,
 };
 use tpir_server_runtime::RootState;
-use tpir_transport::{BoxError, TlsClientConfig, run_relay_link};
+use tpir_transport::{BoxError, ReadPause, TlsClientConfig, run_relay_link};
 
 use super::{DOWN_HEARTBEAT_COUNT, Link, LinkState, QueryEvent};
+use crate::known_root::KnownRoot;
+use crate::work_budget::{CONNECTION_COST, WorkBudget, estimate_frame_cost};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -35,11 +37,17 @@ impl Link {
         tls: TlsClientConfig,
         root: Arc<RootState>,
         operator: OperatorId,
+        budget: Arc<WorkBudget>,
     ) {
         let (mut delay, mut previous_error) = (MIN_RECONNECT_DELAY, String::new());
         loop {
+            // A link that is dropped while it waits must leave no debt, so it is charged afterwards.
+            while let Some(time) = budget.charge_cost(Duration::ZERO, Instant::now()) {
+                sleep_until(time).await;
+            }
             let started_at = Instant::now();
-            let result = self.run_connection(&tls, &root, operator).await;
+            budget.charge_cost(CONNECTION_COST, started_at);
+            let result = self.run_connection(&tls, &root, operator, &budget).await;
             if started_at.elapsed() > MAX_RECONNECT_DELAY {
                 delay = MIN_RECONNECT_DELAY;
             }
@@ -77,11 +85,13 @@ impl Link {
         tls: &TlsClientConfig,
         root: &RootState,
         operator: OperatorId,
+        budget: &WorkBudget,
     ) -> Result<(), BoxError> {
         let (requests, outgoing_frames) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         let handle_frame = |frame| {
             self.open_link(&requests);
-            self.handle_frame(frame, root, operator)
+            let cost = self.handle_frame(frame, root, operator)?;
+            Ok(ReadPause(cost.and_then(|cost| budget.charge_cost(cost, Instant::now()))))
         };
         tokio::select! {
             biased;
@@ -147,9 +157,21 @@ impl Link {
         }
     }
 
-    fn handle_frame(self: &Arc<Self>, frame: Bytes, root: &RootState, operator: OperatorId) -> Result<(), BoxError> {
+    /// Returns the cost of `frame`, unless it is the reply to a pending request.
+    fn handle_frame(
+        self: &Arc<Self>,
+        frame: Bytes,
+        root: &RootState,
+        operator: OperatorId,
+    ) -> Result<Option<Duration>, BoxError> {
         let reply = LinkReply::decode_frame(&frame)?;
-        let Some(mut state) = self.lock_state() else { return Ok(()) };
+        let Some(mut state) = self.lock_state() else { return Ok(None) };
+        let is_requested = match &reply {
+            LinkReply::Answer { id, .. } | LinkReply::Refused { id, .. } => state.pending_queries.contains_key(id),
+            LinkReply::Metadata { id, .. } => state.pending_metadata.contains_key(id),
+            _ => false,
+        };
+        let cost = (!is_requested).then(|| estimate_frame_cost(&reply, frame.len()));
         if state.is_silent() || matches!(reply, LinkReply::Status(_) | LinkReply::Key(_) | LinkReply::Root(_)) {
             self.changes.notify_one();
         }
@@ -162,6 +184,7 @@ impl Link {
             LinkReply::Status(status) => state.status = status,
             LinkReply::Key(key) => state.announced_key = Some(key),
             LinkReply::Root(update) => {
+                state.root = KnownRoot::verify_update(&update, root).map(Arc::new);
                 // The other links and this server's next frames bring the document if this copy is unusable.
                 _ = root
                     .record_link_update(operator, update)
@@ -184,7 +207,7 @@ impl Link {
                 }
             }
         }
-        Ok(())
+        Ok(cost)
     }
 
     /// The stalled reply stays pending and counts as a slow sample, as it would if the network had delayed it.

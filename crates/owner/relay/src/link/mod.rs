@@ -22,6 +22,7 @@ use tpir_transport::ClientId;
 
 use self::queue_order::QueueOrder;
 use crate::avoidance::Avoidance;
+use crate::known_root::KnownRoot;
 use crate::latency::LatencyEstimate;
 use crate::replica_choice::ReplicaLoad;
 
@@ -67,6 +68,8 @@ pub(crate) struct Link {
 pub(crate) struct LinkState {
     pub status: ReplicaStatus,
     pub announced_key: Option<AnnouncedKey>,
+    /// The replica's root document, if it has verified.
+    pub root: Option<Arc<KnownRoot>>,
     pub latencies: PerMatrix<LatencyEstimate>,
     /// See [`tpir_protocol::relay_link::LinkReply::Heartbeat`].
     backlog_percent: u8,
@@ -185,6 +188,7 @@ impl LinkState {
         Self {
             status: ReplicaStatus::default(),
             announced_key: None,
+            root: None,
             latencies: PerMatrix::default(),
             backlog_percent: 0,
             credit: 0,

@@ -5,11 +5,12 @@ mod keys;
 mod load_advice;
 mod parts;
 mod references;
+mod roots;
 mod versions;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use axum::http::HeaderValue;
@@ -17,19 +18,19 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tpir_pir::{OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
-use tpir_protocol::deployment::Deployment;
 use tpir_protocol::encode;
 use tpir_protocol::relay::{Candidate, KeyList, View, ViewReply, format_parts_header};
-use tpir_sealing::{AnnouncementVerifier, VerifiedKey};
+use tpir_sealing::VerifiedKey;
 use tpir_server_runtime::Node;
 use tpir_table::{Hash, PerMatrix, VerifiedManifest};
 
-use self::claims::Claims;
+use self::claims::Replicas;
 use self::keys::KeySelector;
 use self::load_advice::LoadAdvice;
 use self::parts::PartStore;
 use self::references::Checkpoints;
-use self::versions::VersionCache;
+use self::roots::RootSelector;
+use self::versions::{CandidateVerifier, VersionCache};
 use crate::admission::Admission;
 use crate::metrics::Metrics;
 use crate::operators::Operators;
@@ -76,8 +77,8 @@ pub(crate) struct ViewPublisher {
     keys: KeySelector,
     versions: VersionCache,
     checkpoints: Checkpoints,
-    /// The serial of the newest root document, the deployment under it, and its encoded update.
-    root: Option<(u64, Deployment, Bytes)>,
+    roots: RootSelector,
+    offered_root_hash: Option<Hash>,
 }
 
 impl Views {
@@ -99,9 +100,21 @@ impl PublishedView {
 impl ViewPublisher {
     /// Publishes a first view, which has no candidates.
     pub fn new(node: Node, operators: Arc<Operators>, admission: Arc<Admission>, metrics: Metrics) -> Self {
-        let (load_advice, views, keys, versions, checkpoints) = Default::default();
-        let mut publisher =
-            Self { node, operators, admission, load_advice, metrics, views, keys, versions, checkpoints, root: None };
+        let (load_advice, views, keys, versions, checkpoints, offered_root_hash) = Default::default();
+        let roots = RootSelector::new(&node.get_root_state(), node.verifier());
+        let mut publisher = Self {
+            node,
+            operators,
+            admission,
+            load_advice,
+            metrics,
+            views,
+            keys,
+            versions,
+            checkpoints,
+            roots,
+            offered_root_hash,
+        };
         publisher.update_view();
         publisher
     }
@@ -124,20 +137,20 @@ impl ViewPublisher {
     }
 
     fn update_view(&mut self) {
-        let (now, root, root_state) = (Instant::now(), self.node.verifier().get_root(), self.node.get_root_state());
-        if self.root.take_if(|(serial, ..)| *serial != root.serial).is_some() {
-            self.keys = KeySelector::default();
-            self.versions.discard_untrusted(self.node.verifier());
+        let (now, verifier) = (Instant::now(), self.node.verifier());
+        let has_new_root = self.roots.update_newest(&self.node.get_root_state(), verifier);
+        self.keys.update_keys(&self.operators, &self.roots.newest.document, &self.roots.descriptors);
+        let replicas = Replicas::collect(&self.operators, now);
+        let (root, selected_keys, claims) = self.roots.select_root(&self.operators, &self.keys, &replicas);
+        let verifier = CandidateVerifier { newest: verifier, offered_root: &root.document };
+        if self.offered_root_hash.replace(root.hash) != Some(root.hash) || has_new_root {
+            let (serial, newest_serial) = (root.document.serial, self.roots.newest.document.serial);
+            tracing::info!(serial, newest_serial, "offering a root document");
+            self.versions.discard_untrusted(&verifier);
         }
-        let (_, deployment, root_part) = self.root.get_or_insert_with(|| {
-            (root.serial, root_state.get_newest_deployment(), encode(&root_state.get_update()).into())
-        });
-        let verifier = AnnouncementVerifier::new(&root, UNIX_EPOCH.elapsed().unwrap_or_default());
-        let selected_keys = self.keys.select_keys(&self.operators, &deployment.operators, &verifier);
         let keys = selected_keys.each_ref().map(|selected| Some(selected.as_ref()?.1.clone()));
         let announced_keys = selected_keys.map(|selected| Some(selected?.0));
-        let claims = Claims::collect(&self.operators, |id| announced_keys[id.index()].is_some(), now);
-        let versions = self.versions.select_candidates(&claims, self.node.verifier());
+        let versions = self.versions.select_candidates(&claims, &verifier);
 
         let mut parts = self.views.parts.write();
         let key_list: KeyList = announced_keys.each_ref().map(|announced| Some(announced.as_ref()?.key.clone()));
@@ -150,8 +163,8 @@ impl ViewPublisher {
         let quorum_delay = self.admission.measure_quorum_delay(now);
         let view = View {
             candidates: candidates.collect(),
-            root_serial: root.serial,
-            root_part: parts.insert_part(root_part.clone(), now),
+            root_serial: root.document.serial,
+            root_part: parts.insert_part(root.part.clone(), now),
             keys_part: parts.insert_part(encode(&key_list).into(), now),
             announcements: announced_keys.map(|announced| Some(announced?.announcement)),
             preferred_operators: claims.recommend_operators(),

@@ -17,7 +17,9 @@ use tokio::time::{sleep, timeout};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::lookup::MetadataRequest;
 use tpir_protocol::relay::MAX_CANDIDATE_COUNT;
-use tpir_table::{ManifestVerifier, MatrixId, MatrixMetadata, PerMatrix, SignedManifest, VerifiedManifest};
+use tpir_table::{
+    ManifestVerifier, MatrixId, MatrixMetadata, PerMatrix, RootDocument, SignedManifest, VerifiedManifest,
+};
 
 use super::claims::Claims;
 use crate::link::Link;
@@ -34,6 +36,12 @@ pub(super) struct KnownVersion {
     pub metadata: PerMatrix<Arc<MatrixMetadata>>,
 }
 
+pub(super) struct CandidateVerifier<'a> {
+    pub newest: &'a ManifestVerifier,
+    /// The view's document, which may lack the newest signing key.
+    pub offered_root: &'a RootDocument,
+}
+
 #[derive(Default)]
 pub(super) struct VersionCache {
     /// The most recently downloaded or offered comes last.
@@ -45,7 +53,7 @@ pub(super) struct VersionCache {
 impl VersionCache {
     /// Returns the candidates, best first, and starts to download the metadata that is missing. Until that has arrived,
     /// the newest earlier version that five operators serve stands in for a candidate.
-    pub fn select_candidates(&mut self, claims: &Claims, verifier: &ManifestVerifier) -> Vec<Arc<KnownVersion>> {
+    pub fn select_candidates(&mut self, claims: &Claims, verifier: &CandidateVerifier) -> Vec<Arc<KnownVersion>> {
         let is_supported = |version| claims.list_supporters(version).len() >= QUORUM_SIZE;
         let mut candidates = Vec::<Arc<KnownVersion>>::new();
         let mut manifests = Vec::from_iter(OperatorId::all().filter_map(|id| Some(&claims.get_claim(id)?.newest)));
@@ -82,16 +90,16 @@ impl VersionCache {
     }
 
     /// Forgets the versions, downloaded or not, that a new root document may reject.
-    pub fn discard_untrusted(&mut self, verifier: &ManifestVerifier) {
-        self.versions.retain(|known| verify_manifest(known.manifest.signed(), verifier).is_some());
+    pub fn discard_untrusted(&mut self, verifier: &CandidateVerifier) {
+        self.versions.retain(|known| verifier.verify_manifest(known.manifest.signed()).is_some());
         (self.downloading, self.downloads) = Default::default();
     }
 
-    fn start_download(&mut self, signed: &SignedManifest, claims: &Claims, verifier: &ManifestVerifier) {
+    fn start_download(&mut self, signed: &SignedManifest, claims: &Claims, verifier: &CandidateVerifier) {
         if self.downloading.contains(signed) || self.downloading.len() >= MAX_DOWNLOAD_COUNT {
             return;
         }
-        let Some(manifest) = verify_manifest(signed, verifier) else { return };
+        let Some(manifest) = verifier.verify_manifest(signed) else { return };
         let mut sources = Vec::from_iter(claims.list_supporters(manifest.version).iter());
         sources.shuffle(&mut rand::rng());
         sources.sort_by_key(|&id| !claims.list_preferred().contains(id));
@@ -105,9 +113,13 @@ impl VersionCache {
     }
 }
 
-/// Accepts what a reader accepts. A node's verifier also accepts the last manifest of a retired key.
-fn verify_manifest(signed: &SignedManifest, verifier: &ManifestVerifier) -> Option<VerifiedManifest> {
-    verifier.verify(signed).ok().filter(|_| !verifier.has_retired_key(signed))
+impl CandidateVerifier<'_> {
+    /// Accepts what a reader accepts under both documents. A node's verifier also accepts the last manifest of a retired key.
+    fn verify_manifest(&self, signed: &SignedManifest) -> Option<VerifiedManifest> {
+        let mut offered_keys = self.offered_root.delegations.iter().map(|delegation| delegation.key.to_bytes());
+        let is_key_offered = offered_keys.any(|key| signed.get_claimed_key() == Some(&key));
+        self.newest.verify(signed).ok().filter(|_| is_key_offered && !self.newest.has_retired_key(signed))
+    }
 }
 
 /// Returns the first metadata that verifies. It fails no sooner than every source has had its turn.
