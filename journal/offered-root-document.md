@@ -15,7 +15,8 @@ view offers the newest document under which five operators serve, or else the on
 - Every announcement is verified against the newest document's revocations and operators.
 - An earlier document counts only while three operators announce it. A relay that starts with a newer file takes it from a link, and verifies it
   from the configured root key.
-- A scan server offers its document to its mirror. It withholds a retirement that only its deployment file has.
+- A scan server offers its document to its mirror. It withholds a retirement or revocation that only its deployment file has. The first version
+  withheld only retirements, and a test of `root_readers.rs` showed one scan server then revoking three operators without a publication.
 
 No reader's rule and no message changed, and no announcement lasts longer, so a relay can still hide a document for only 120 s. A revoked scan
 server knows the previous secret, but its link is closed, so it receives no ciphertext from the relay.
@@ -36,5 +37,5 @@ None of these was built.
 ## What remains
 
 - A reader that already holds the new document needs five announcements of it. That is the case for up to 2 s after a direct lookup, and until the
-  publication if the document has an unpublished retirement, or if only a faulty operator shows it.
+  publication if the document has an unpublished retirement or revocation, or if only a faulty operator shows it.
 - If two of the first five announcers lie, readers have too few operators until two more mirrors have polled, which takes up to 2 s.

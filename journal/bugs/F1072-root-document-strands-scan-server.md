@@ -7,4 +7,4 @@
   document](../offered-root-document.md), whose announcements outlast the lease.
 - **Cost:** While the mirror is dead, a reader that already holds the new document has only four operators through relays.
 - **Test:** `a_relay_keeps_the_previous_root_document_until_five_operators_announce_the_new_one` in `relay_keys.rs`,
-  `a_scan_server_passes_every_root_document_to_its_mirror_except_an_unpublished_retirement` in `relay_keys.rs`.
+  `a_scan_server_passes_a_root_document_to_its_mirror_unless_it_is_an_unpublished_retirement` in `relay_keys.rs`.

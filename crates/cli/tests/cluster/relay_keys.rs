@@ -102,7 +102,7 @@ fn a_relay_that_starts_with_an_unpublished_revocation_offers_the_previous_docume
 }
 
 #[test]
-fn a_scan_server_passes_every_root_document_to_its_mirror_except_an_unpublished_retirement() {
+fn a_scan_server_passes_a_root_document_to_its_mirror_unless_it_is_an_unpublished_retirement() {
     let (fixture, _) = start_cluster("");
     fixture.run_command("owner rotate-signing-key --keys keys/owner");
     restart_with_owners_file(&fixture, "scan-3-r0-s0");

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest};
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::Node;
-use tpir_table::{Delegation, Hash, RootDocument};
+use tpir_table::RootDocument;
 use tpir_transport::HttpClient;
 
 use crate::mirror_link::MirrorLink;
@@ -33,7 +33,7 @@ pub(crate) async fn offer_roots(node: Node, mirror: Arc<MirrorLink>, keys: Arc<S
     }
 }
 
-/// Withholds a retirement that only the deployment file has: `tpir owner publish` checks that it disowns no served version.
+/// Withholds a retirement or revocation that only the deployment file has. Neither can be undone, so the owner publishes it.
 async fn offer_root(node: &Node, root: &RootDocument, mirror: &HttpClient) -> Result<()> {
     let exchange_root = async |serial, update| {
         let request = encode(&RootRequest { serial, update });
@@ -42,13 +42,11 @@ async fn offer_root(node: &Node, root: &RootDocument, mirror: &HttpClient) -> Re
     if root.serial == node.deployment().root_chain.get_claimed_serial() {
         let Some(update) = exchange_root(0, None).await?.update else { return Ok(()) };
         let chain = node.get_root_state().verify_whole_chain(&update.chain);
-        if chain.is_none_or(|chain| describe_retirement(chain.get_document()) != describe_retirement(root)) {
+        let has_restrictions =
+            |other: &RootDocument| other.keeps_restrictions_of(root) && other.retirement_hash == root.retirement_hash;
+        if !chain.is_some_and(|chain| has_restrictions(chain.get_document())) {
             return Ok(());
         }
     }
     exchange_root(root.serial, Some(node.get_root_state().get_update())).await.map(drop)
-}
-
-fn describe_retirement(root: &RootDocument) -> (Option<Hash>, Vec<&Delegation>) {
-    (root.retirement_hash, root.delegations.iter().filter(|delegation| delegation.is_retired).collect())
 }
