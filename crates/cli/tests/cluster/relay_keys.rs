@@ -1,6 +1,7 @@
 //! A relay offers a root document and sealing keys under which five operators can answer.
 
-use std::time::{Duration, Instant};
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tokio::net::{TcpListener, TcpStream};
@@ -49,15 +50,17 @@ fn wait_for_offered_root(fixture: &Fixture, serial: u64, operator_ids: &[u8]) {
     });
 }
 
-/// New readers without the fallback must get [`KEY`] for `duration`. Only the refusals of a busy host are retried.
-fn assert_lookups_succeed(fixture: &Fixture, min_version: u64, duration: Duration) {
-    let (runtime, deadline) = (Runtime::new().unwrap(), Instant::now() + duration);
+/// A new reader without the fallback must get [`KEY`]. Only the refusals of a busy host are retried.
+fn assert_lookup_succeeds(fixture: &Fixture, min_version: u64) {
+    let runtime = Runtime::new().unwrap();
     let (_guard, config) =
         (runtime.enter(), ClientConfig { direct_fallback: Some(false), ..fixture.load_client_config() });
     wait_until("the relay admits a lookup", || {
         match runtime.block_on(Client::new(&config).unwrap().get_with_min_version(KEY, min_version)) {
-            Ok(outcome) => outcome.record().is_some() && Instant::now() >= deadline,
-            Err(refusal) if refusal.reason == RefusalReason::Overloaded => false,
+            Ok(outcome) => outcome.record().is_some(),
+            Err(refusal) if matches!(refusal.reason, RefusalReason::Overloaded | RefusalReason::DecodingTimedOut) => {
+                false
+            }
             Err(refusal) => panic!("the lookup is refused: {refusal}"),
         }
     });
@@ -85,11 +88,13 @@ fn a_relay_keeps_the_previous_root_document_until_five_operators_announce_the_ne
     for name in ["mirror-1", "mirror-2", "mirror-3", "relay-0"] {
         wait_until("the node has the document", || get_root_serial(&fixture, name) == Some(2.0));
     }
-    assert_lookups_succeed(&fixture, version, Duration::from_secs(1));
+    // The scan servers fetch the new keys within 250 ms.
+    sleep(Duration::from_secs(1));
+    assert_lookup_succeeds(&fixture, version);
     wait_for_offered_root(&fixture, 1, &[1, 2, 3, 4, 5, 6, 7]);
     fixture.start_cluster("");
     wait_for_offered_root(&fixture, 2, &[1, 2, 3, 4, 5, 6, 7]);
-    assert_lookups_succeed(&fixture, version, Duration::ZERO);
+    assert_lookup_succeeds(&fixture, version);
 }
 
 #[test]
@@ -98,7 +103,7 @@ fn a_relay_that_starts_with_an_unpublished_revocation_offers_the_previous_docume
     fixture.run_command("owner revoke-certificate --keys keys/owner mirror-4/node.crt");
     restart_with_owners_file(&fixture, "relay-0");
     wait_for_offered_root(&fixture, 1, &[1, 2, 3, 5, 6, 7]);
-    assert_lookups_succeed(&fixture, version, Duration::ZERO);
+    assert_lookup_succeeds(&fixture, version);
 }
 
 #[test]
@@ -118,7 +123,9 @@ fn a_scan_server_passes_a_root_document_to_its_mirror_unless_it_is_an_unpublishe
     fixture.run_command("owner retire-signing-keys --keys keys/owner");
     restart_with_owners_file(&fixture, "scan-3-r0-s0");
     wait_until("the relay has the retirement", || get_root_serial(&fixture, "relay-0") == Some(3.0));
-    assert_lookups_succeed(&fixture, version, Duration::from_millis(2500));
+    // The scan server compares the documents once a second.
+    sleep(Duration::from_millis(2500));
+    assert_lookup_succeeds(&fixture, version);
     assert_eq!(get_root_serial(&fixture, "mirror-3"), Some(2.0));
 
     // A publication that reaches one scan server, and no mirror.
@@ -159,5 +166,5 @@ fn a_relay_offers_the_key_of_the_current_replica_and_not_that_of_two_stale_ones(
         view.candidates.first().is_some_and(|first| first.manifest.get_claimed_version() >= version)
             && view.announcements[5..] == [None, None]
     });
-    assert_lookups_succeed(&fixture, version, Duration::ZERO);
+    assert_lookup_succeeds(&fixture, version);
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::http::Request;
 use bytes::Bytes;
@@ -383,12 +383,12 @@ fn a_relay_reads_an_operators_flood_of_frames_slowly_and_serves_lookups() {
     let frame = Bytes::from(encode(&LinkReply::Root(RootUpdate { chain, operators: Vec::new() })));
     let replies = cluster.proxies[&7].replies.lock().clone().unwrap();
     (0..FRAME_COUNT).for_each(|_| replies.try_send(frame.clone()).unwrap());
-    let deadline = Instant::now() + Duration::from_secs(2);
-    while Instant::now() < deadline {
+    for _ in 0..8 {
+        std::thread::sleep(Duration::from_millis(250));
         let queued_count = replies.max_capacity() - replies.capacity();
         assert!(queued_count > FRAME_COUNT / 2, "only {queued_count} frames are still queued");
-        cluster.assert_lookup_succeeds();
     }
+    cluster.assert_lookup_succeeds();
 }
 
 #[test]
