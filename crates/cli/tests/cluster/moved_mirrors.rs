@@ -52,7 +52,7 @@ fn a_moved_mirrors_former_process_sends_no_receipts() {
     let fixture = Fixture::with_synthetic_cluster("");
     publish_mirror_address(&fixture, fixture.ports.get_address(100));
     wait_for_receipt_count(&fixture, 4);
-    assert!(!is_ready(get_metrics_address(&fixture.find_process("mirror-1"))));
+    wait_until("the former mirror is not ready", || !is_ready(get_metrics_address(&fixture.find_process("mirror-1"))));
 
     let (new_mirror, _) = start_second_mirror(&fixture, "new", 100);
     assert_eq!(fixture.get_value("dose", fixture.put_value("dose", b"5 mg")), b"5 mg");
