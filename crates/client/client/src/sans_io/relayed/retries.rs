@@ -53,8 +53,10 @@ impl Retries {
         }
         self.untried_offers.drain(..self.untried_offers.len().min(1));
         self.full_failure_count += 1;
-        // Another version does not help against a lack of capacity.
-        (self.has_wrong_answer || self.version_refusal_count > 0) && self.full_failure_count < MAX_CANDIDATE_COUNT
+        // Another version helps only if operators have lied and some have not answered. If all have, the relay is at fault.
+        let has_lie = self.has_wrong_answer || self.version_refusal_count > 0;
+        let is_incomplete = failure.is_version_refused || !failure.operators.is_empty();
+        has_lie && is_incomplete && self.full_failure_count < MAX_CANDIDATE_COUNT
     }
 
     /// Returns the version for the next attempt, or `None` if `view` has none at or above `min_version`. `renewal_count` is

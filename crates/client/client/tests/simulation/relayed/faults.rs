@@ -109,6 +109,14 @@ fn lookups_and_searches_go_direct_whatever_every_relay_does() {
 }
 
 #[test]
+fn a_relay_that_corrupts_every_answer_gets_one_full_query() {
+    let model = Model::new();
+    let mut client = TestClient::new(&model, true, create_faulty_relay(&model, Fault::CorruptsSums));
+    client.run_lookup(&generate_key(1)).unwrap();
+    assert_eq!(client.list_queries().len(), RELAY_URLS.len() * (1 + 7));
+}
+
+#[test]
 fn a_client_without_the_fallback_is_refused_and_contacts_no_operator() {
     let model = Model::new();
     for fault in FAULTS {
