@@ -65,6 +65,7 @@ A third relay avoids this cost, since two refusals are final.
 - Without any probes after a refusal, seven paused relays beside a refusing one cost 20 s. Probes resume once one has failed by its silence.
 - Without the session's avoidance, lying relays got 2.5 times the queries in `relay-lies` and `relay-replay`, and on three busy cores some lookups took over 5 s.
   A full query is now repeated only if an operator has failed it. Seven answers without a valid quorum show that the relay lies.
+  That leaves 1.8 times the sealed queries of 0.4.0 there, and 0.6 times its direct ones. Both runs since have passed.
 - A client that lacked CPU time probed other relays needlessly. The lateness of its polls now counts as round trip.
 
 ## Size
