@@ -12,10 +12,11 @@ synonym, and the order of hits followed a score in which a short title outweighs
 | Another exception for each stem, letter and script | Not built. Two rounds of that produced these bugs |
 | A title with the tokens *in a row* precedes all others | Built first. `paracetamol 500 mg` then listed "Codeine and paracetamol 500 mg" before "Paracetamol-500 mg", and `布洛芬 200mg` the compound drug. The existing tests caught it |
 | Ignore typed stop words in the order | Rejected on paper: `hepatitis a vaccine` would list "Hepatitis B vaccine" first |
-| **Three classes by the order of the tokens, with gaps allowed, and a separate, stricter flag** | Chosen |
+| Three classes by the order of the tokens, with any gaps allowed | Built second, and merged. A tester broke it within fifteen minutes: "High blood sugar and eye pressure medicines" has `high blood pressure medicines` in order (F1270 to F1272) |
+| **Tokens in a row, where a dose's hyphen is no difference; then the right word for each number; and a separate, stricter flag** | Chosen |
 
-The classes are: in the typed order, in another order, and the rest. The score decides within a class. A term of two plain words with a gap counts as reordered, because "Diabetes insipidus: symptoms" is
-no closer to `diabetes symptoms` than "Symptoms of diabetes". The flag needs the tokens in a row once a number, sign, letter or negation is involved. Exactness no longer uses the stemmer, inner words, synonyms or the
+The classes are: in a row apart from stop words, apart but with each number and sign on the typed word, apart otherwise, and the rest. The score decides within a class. A combination product that has the
+term in a row, such as "Codeine and paracetamol 500 mg", thus precedes "Paracetamol tablets 500 mg". The flag needs the tokens in a row once a number, sign, letter or negation is involved. Exactness no longer uses the stemmer, inner words, synonyms or the
 connector rules. The index is unchanged, except that a keyword's piece keeps a unit's name with its number.
 
 An exact hit can still follow an approximate one of a higher class. `is_exhaustive` is then false, so that the two flags never say that no exact title exists.

@@ -12,7 +12,7 @@ Word order was worth at most 15% of the score.
 
 ## Fix
 
-The typed order is a class above every score. See [the decision](../typed-tokens-first.md).
+The typed tokens in a row are a class above every score. See [the decision](../typed-tokens-first.md).
 
 ## Test
 

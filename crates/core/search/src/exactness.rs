@@ -16,9 +16,11 @@ pub(crate) enum TokenOrder {
     /// It lacks one, needs a stem or another notation for one, or gives one another negation, number or sign.
     #[default]
     Missing,
-    Reordered,
-    /// Its title or one keyword has them in the typed order, perhaps with other words between them.
-    AsTyped,
+    Scattered,
+    /// It has them apart, but gives each typed number and sign to the word that the term gives it to.
+    Attached,
+    /// It has them in the typed order, with at most stop words between them.
+    InSequence,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -28,16 +30,16 @@ pub(crate) struct Exactness {
     pub is_exact: bool,
 }
 
-/// Each line of `keywords` is a text by itself.
+/// Each of `keywords` has one piece a line, and an empty line where pieces are omitted.
 pub(crate) fn grade_exactness<'a>(
     typed: &[Token],
     title: &[Token],
     keywords: impl Iterator<Item = &'a str>,
 ) -> Exactness {
-    let keywords = Vec::from_iter(keywords.flat_map(str::lines).map(split_tokens));
+    let keywords = Vec::from_iter(keywords.flat_map(|text| text.split("\n\n")).map(split_tokens));
     let texts = || [title].into_iter().chain(keywords.iter().map(Vec::as_slice));
     if texts().any(|text| has_phrase(text, typed)) {
-        return Exactness { order: TokenOrder::AsTyped, is_exact: true };
+        return Exactness { order: TokenOrder::InSequence, is_exact: true };
     }
     let has_everywhere = |index| texts().any(|text| has_token(text, typed, index));
     // A detached sign may be punctuation, so only a whole phrase shows that it is the same.
@@ -46,9 +48,16 @@ pub(crate) fn grade_exactness<'a>(
         return Exactness::default();
     }
     let is_order_free = !typed.iter().any(|token| is_positional(token) || token.text.len() == 1 || is_unspaced(token));
-    // "Diabetes insipidus: symptoms" is no closer to `diabetes symptoms` than "Symptoms of diabetes" is.
-    let is_as_typed = !(is_order_free && typed.len() == 2) && texts().any(|text| has_subsequence(text, typed));
-    let order = if is_as_typed { TokenOrder::AsTyped } else { TokenOrder::Reordered };
+    let is_attached = |token: &Token| {
+        texts().flatten().any(|other| is_same_token(token, other) && token.label.has_same_word(&other.label))
+    };
+    let order = match () {
+        _ if texts().any(|text| (0..text.len()).any(|start| starts_with_sequence(&text[start..], typed))) => {
+            TokenOrder::InSequence
+        }
+        _ if typed.iter().all(is_attached) => TokenOrder::Attached,
+        _ => TokenOrder::Scattered,
+    };
     Exactness { order, is_exact: is_order_free && !title.iter().any(is_positional) }
 }
 
@@ -72,24 +81,29 @@ fn has_phrase(text: &[Token], typed: &[Token]) -> bool {
         let is_inside_word = previous.is_some_and(|previous| continues_run(previous, &window[0]))
             || next.is_some_and(|next| continues_run(&window[window.len() - 1], next));
         !(is_inside_word || has_number && borders_number)
-            && typed.iter().zip(window).all(|(token, other)| is_same_token(token, other) && token.has_same_signs(other))
+            && starts_with_sequence(window, typed)
+            && typed.iter().zip(window).all(|(token, other)| token.has_same_signs(other))
     };
     text.windows(typed.len().max(1)).enumerate().any(is_phrase)
 }
 
-/// Other tokens may stand between the `typed` ones, but not between the characters of one word.
-fn has_subsequence(text: &[Token], typed: &[Token]) -> bool {
-    let mut words = typed.chunk_by(|left, right| continues_run(left, right) && is_unspaced(left) && is_unspaced(right));
-    let find_remainder = |text: &[Token], word: &[Token]| {
-        let is_word = |window: &[Token]| word.iter().zip(window).all(|(token, other)| is_same_token(token, other));
-        Some(text.windows(word.len()).position(is_word)? + word.len())
-    };
-    words.try_fold(0, |start, word| Some(start + find_remainder(&text[start..], word)?)).is_some()
+/// Returns whether `text` starts with the `typed` tokens. Stop words may precede any later one but a number.
+fn starts_with_sequence(text: &[Token], typed: &[Token]) -> bool {
+    let mut others = text.iter();
+    typed.iter().enumerate().all(|(index, token)| {
+        let is_skipped = |other: &Token| index > 0 && !token.is_number() && other.is_stop_word && !other.is_letter();
+        // In "Ramipril: 5 mg felodipine" and "Hepatitis: a vaccine", the number and the letter belong to what follows.
+        let is_separated = |other: &Token| {
+            index > 0 && other.starts_clause && !token.starts_clause && (other.is_number() || other.is_stop_word)
+        };
+        let other = others.find(|other| is_same_token(token, other) || !is_skipped(other));
+        other.is_some_and(|other| is_same_token(token, other) && !is_separated(other))
+    })
 }
 
 /// Returns whether nothing separates two tokens of a script without spaces.
 fn continues_run(previous: &Token, token: &Token) -> bool {
-    previous.span.end == token.span.start && (is_unspaced(previous) || is_unspaced(token))
+    token.touches_previous && (is_unspaced(previous) || is_unspaced(token))
 }
 
 /// A stop word is in most texts, so it counts only beside a word that it was typed beside.

@@ -14,7 +14,7 @@ pub(crate) type LabelKey = (bool, String);
 /// Empty for a token that is no qualifier.
 #[derive(Clone, Default)]
 pub(crate) struct Label {
-    /// The word before the qualifier. One that starts its text qualifies the first word after it instead.
+    /// The word before the qualifier. One that starts its text or a clause qualifies the word after it instead.
     key: Option<LabelKey>,
     /// The next token, unless that is a stop word, a number or this number's unit.
     next_key: Option<LabelKey>,
@@ -23,6 +23,11 @@ pub(crate) struct Label {
 }
 
 impl Label {
+    /// Takes the labels of a typed token and of an equal one. Returns whether the first qualifies no word, or the same as `other`.
+    pub fn has_same_word(&self, other: &Self) -> bool {
+        self.key.is_none() || self.key == other.key
+    }
+
     /// Takes the labels of a typed qualifier and of an equal token. Returns whether the text of `other` has a word of the
     /// typed qualifier with a qualifier, but not with this one.
     pub fn conflicts_with(&self, other: &Self) -> bool {
@@ -57,6 +62,10 @@ pub(crate) fn assign_labels(text: &str, tokens: &mut [Token]) {
             let previous = &tokens[index - 1];
             let has_only_spaces = text[previous.span.end..token.span.start].trim().is_empty();
             word_index.take_if(|_| has_only_spaces && !previous.is_stop_word);
+        }
+        let next_index = index + 1 + usize::from(tokens.get(index + 1).is_some_and(|next| next.unit_symbol.is_some()));
+        if token.starts_clause && tokens.get(next_index).is_some_and(is_word) {
+            word_index = Some(next_index);
         }
         let key = word_index.map(|word| (token.is_number(), spell_name(&tokens[..=word])));
         let next =

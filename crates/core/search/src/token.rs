@@ -77,6 +77,10 @@ pub(crate) struct Token {
     /// `text` after the elided word before it, as the index has it too: `dalzheimer`.
     pub unelided_text: Option<String>,
     pub is_negated: bool,
+    /// Whether a colon, a semicolon or a question mark stands between it and the previous token.
+    pub starts_clause: bool,
+    /// Whether nothing stands between it and the previous token, or only the line break between two pieces of a keyword.
+    pub touches_previous: bool,
     /// It is false for a stop word that has a sign, or is an acronym in a text with lowercase letters: "A-", "IM".
     pub is_stop_word: bool,
     /// Whether it has no lowercase ASCII letter.
@@ -209,8 +213,11 @@ pub(crate) fn split_normalized_tokens(text: &str) -> Vec<Token> {
             token.ends_range = RANGE_MARKS.contains(&text[previous_end..token.signed_span.start].trim())
                 && tokens.iter().rev().any(Token::is_number);
         }
-        let starts_clause = text[previous_end..token.signed_span.start].contains(['.', ',', ';', ':', '?', '!', '\n']);
-        token.is_negated = is_negated && !starts_clause;
+        let separator = &text[previous_end..token.signed_span.start];
+        token.starts_clause = separator.contains([';', ':', '?']);
+        token.touches_previous =
+            matches!(&text[tokens.last().map_or(0, |previous| previous.span.end)..token.span.start], "" | "\n");
+        token.is_negated = is_negated && !separator.contains(['.', ',', ';', ':', '?', '!', '\n']);
         let is_negation = NEGATIONS.contains(&&*token.text) || text[token.span.clone()].ends_with("n't");
         is_negated = is_negation || (token.is_negated && token.is_stop_word);
         tokens.push(token);

@@ -203,7 +203,9 @@ fn keyword_and_synonym_keep_a_minus_sign_after_a_script_without_spaces() {
     let mut rules = PhraseRules::default();
     rules.add_synonym(&["jab".to_owned()], "vaccine");
     let index = MemoryIndex::build(&records).with_rules(rules);
-    for (term, is_approximate) in [("-70", false), ("70", true), ("jab 保存-70", true), ("jab 保存70", true)] {
+    for (term, is_approximate) in
+        [("保存-70度", false), ("保存70度", true), ("jab 保存-70", true), ("jab 保存70", true)]
+    {
         let results = index.run_search(term);
         assert_eq!((results.hits.len(), results.is_approximate), (1, is_approximate), "{term}");
     }

@@ -131,3 +131,48 @@ fn synonym_is_approximate_and_follows_the_typed_word() {
         assert_eq!((&*results.hits[0].title, results.is_approximate), (expected_title, is_approximate), "{term}");
     }
 }
+
+#[test]
+fn scattered_words_in_the_typed_order_do_not_precede_the_subject() {
+    for (term, title, rival) in [
+        (
+            "high blood pressure medicines",
+            "Medicines for high blood pressure",
+            "High blood sugar and eye pressure medicines",
+        ),
+        ("insulin glargine dose", "Dose of insulin glargine", "Insulin lispro instead of glargine: dose"),
+        ("heart attack symptoms", "Symptoms of a heart attack", "Racing heart and panic attack symptoms"),
+    ] {
+        assert_first_hits(&[rival, title], &[(term, title, false)]);
+    }
+}
+
+#[test]
+fn dose_of_another_drug_is_neither_first_nor_exact() {
+    assert_title_precedes_rival(&[
+        ("sertraline 50 mg", "Sertraline 25 mg, 50 mg and 100 mg tablets", "Sertraline with tramadol 50 mg", true),
+        ("amlodipine 10 mg", "10 mg amlodipine tablets", "Amlodipine with atorvastatin 10 mg", true),
+        ("ramipril 5 mg", "5 mg ramipril capsules", "Ramipril: 5 mg felodipine can be added", true),
+        (
+            "codeine 30 mg",
+            "Codeine 30 mg tablets for pain after surgery",
+            "Paracetamol and codeine 500 mg / 30 mg",
+            false,
+        ),
+        ("low tsh high t4", "Low TSH with high T4: overactive thyroid explained", "High TSH low T4", true),
+    ]);
+}
+
+#[test]
+fn keyword_of_several_words_is_a_phrase() {
+    for (term, title, rival) in [
+        ("low blood sugar", "Hypoglycaemia", "Low blood pressure and high blood sugar"),
+        ("vitamin D", "Colecalciferol", "Vitamin K and anti-D injections after birth"),
+        ("低血糖", "Hypoglycaemia", "低血压和高血糖"),
+    ] {
+        let mut records = create_titled_records(&[title, rival]);
+        records[0].hints.keywords = vec![term.to_owned()];
+        let results = MemoryIndex::build(&records).run_search(term);
+        assert_eq!((&*results.hits[0].title, results.is_approximate), (title, false), "{term}");
+    }
+}
