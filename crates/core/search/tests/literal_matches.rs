@@ -287,8 +287,8 @@ fn keyword_keeps_the_word_before_its_dash_at_any_position() {
     for earlier_keywords in [String::new(), "brand ".repeat(20), "药".repeat(30)] {
         for keyword in ["COVID-19", "白介素-6"] {
             let records = [create_keyword_record("guide", "Guide", &[&earlier_keywords, keyword])];
-            // The index does not show where one Chinese keyword ends and the next begins.
-            assert_first_hit(&records, keyword, "guide", !keyword.is_ascii() && !earlier_keywords.is_ascii());
+            // Beyond the first 64 bytes of keywords, each list has only its own piece, so no phrase is whole.
+            assert_first_hit(&records, keyword, "guide", !keyword.is_ascii() && !earlier_keywords.is_empty());
         }
         let records = [create_keyword_record("guide", "Covid", &[&earlier_keywords, "ward-19"])];
         assert_first_hit(&records, "covid-19", "guide", true);
