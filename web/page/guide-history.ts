@@ -5,6 +5,7 @@ import { getElement } from "./dom.js";
 import { eraseGuide } from "./guide-view.js";
 import { formatMessage } from "./localization.js";
 import { blockPointer } from "./pointer.js";
+import { removeFragment } from "./shared-link.js";
 
 interface Entry {
   historyIndex: number;
@@ -31,6 +32,8 @@ function getPendingEntry(): Entry {
   const lastEntry = entries.at(-1);
   if (lastEntry && !lastEntry.drawGuide) return lastEntry;
   const entry = { historyIndex: getHistoryIndex() + 1, coversView: false };
+  // The entry below must not keep the key of a link that has failed.
+  removeFragment();
   history.pushState(entry.historyIndex, "");
   entries.push(entry);
   return entry;

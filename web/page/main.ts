@@ -13,7 +13,7 @@ import { createPostcodeKey, describeNearbyKey, locateCell, MAX_POSITION_ERROR_KM
 import { describeResults, showHits } from "./results-view.js";
 import { createSearchFilter } from "./search-filter.js";
 import { settings } from "./settings.js";
-import { createSharedUrl, readSharedKey, removeFragment } from "./shared-link.js";
+import { keepFailedLink, readSharedKey, removeFragment } from "./shared-link.js";
 import { config, loadRenderer, pendingClient, recoverLateResult, runRequest } from "./startup.js";
 import { scrollToOutcome, showMessage, startProgress, updateProgress } from "./status.js";
 import { warmUpDrawing } from "./warm-up.js";
@@ -62,7 +62,7 @@ async function runAction<T>(
     if (!isAwaited()) return;
     // These messages ask for a reload.
     const needsReload = !(error instanceof RefusalError) || error.code === "outdated_config";
-    if (needsReload && action.isSharedLink) history.replaceState(history.state, "", createSharedUrl(action.text));
+    if (action.isSharedLink && (needsReload || location.hash)) keepFailedLink(action.text);
     const retryAction = (): void => void runAction({ ...action }, request, showResult);
     showMessage("alert", describeError(error), needsReload ? undefined : retryAction);
   }
@@ -206,7 +206,8 @@ const home = connectHome({
 // The inline script may have reported that this one was late.
 showMessage("status", "");
 openSharedLink();
-addEventListener("hashchange", openSharedLink);
+// Back or Forward to a link that has failed must not open it.
+addEventListener("hashchange", () => (history.state === null ? openSharedLink() : removeFragment()));
 connectForm("search-form", "term", searchTitles);
 connectForm("key-form", "key", openGuide);
 // The results of another kind must not stay below the new choice. Like a keystroke, the choice causes no request.

@@ -25,3 +25,8 @@ export function removeFragment(): void {
   const { hash, origin, pathname, search } = location;
   if (hash) history.replaceState(history.state, "", origin + pathname + search);
 }
+
+/** Puts a link that has failed in the address, for a reload. Its entry gets a state, which that of a new link lacks. */
+export function keepFailedLink(key: string): void {
+  history.replaceState(history.state ?? 0, "", createSharedUrl(key));
+}

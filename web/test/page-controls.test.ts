@@ -86,6 +86,30 @@ describe("the page's controls", () => {
       assert.equal(await readScreen(visit.reader), "");
     });
 
+    test("clear a link whose renderer has failed, after the reader has opened something else", async (context) => {
+      for (const opensSecondLink of [false, true]) {
+        const visit = await Visit.create(context, site, getBrowser());
+        const { reader } = visit;
+        visit.handleRequest = async (request) =>
+          request.path.startsWith("/renderer.") ? request.response.writeHead(503).end() : forwardRequest(request);
+        await visit.loadPage("#key=inhaler");
+        await reader.waitUntil('document.querySelector("#alert:not(:empty)")');
+        visit.handleRequest = forwardRequest;
+        if (opensSecondLink) await reader.page.evaluate('location.hash = "#key=asthma"');
+        else {
+          await reader.clickElement("#home-button");
+          await reader.waitUntil('document.querySelector("#home a")');
+          await reader.clickElement("#home a");
+        }
+        await reader.waitUntil('document.getElementById("guide-title").textContent === "Asthma"');
+        await tapClearButton(reader);
+        await reader.waitUntil("!history.state");
+        if (opensSecondLink) await reader.traverseHistory(-1);
+        await reader.waitUntil('location.hash === ""');
+        assert.equal(await readScreen(reader), "");
+      }
+    });
+
     test("stay on the page if the reader goes back while a result or a list is opening", async (context) => {
       const visit = await startVisit(context);
       const { reader } = visit;

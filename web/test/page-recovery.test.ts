@@ -99,6 +99,22 @@ describe("the page's recovery", () => {
       assert.deepEqual(await visit.reader.listTexts("#hits .key"), [KIDNEY_GUIDE.key]);
     });
 
+    // Such a lookup could need a synchronous download, which Firefox runs on the thread that draws.
+    test("starts no lookup without the deferred code once a guide may be drawn", async (context) => {
+      const visit = await Visit.create(context, site, getBrowser());
+      visit.handleRequest = async (request) =>
+        request.path.startsWith("/deferred.") ? request.response.writeHead(503).end() : forwardRequest(request);
+      await visit.loadPage(LINK);
+      await assertGuideIsShown(visit);
+      const queryCount = visit.listRequests(QUERY_PATH).length;
+      await visit.reader.openKey(KIDNEY_GUIDE.key);
+      assert.notEqual(await visit.reader.getText("#alert"), "");
+      assert.equal(visit.listRequests(QUERY_PATH).length, queryCount);
+      visit.handleRequest = forwardRequest;
+      await visit.reader.clickElement("#retry");
+      await assertGuideIsShown(visit);
+    });
+
     for (const prefix of ["/main.", "/lookup."]) {
       test(`says so if ${prefix} does not arrive, and opens the link after a reload`, async (context) => {
         const visit = await Visit.create(context, site, getBrowser());

@@ -58,6 +58,8 @@ export class LookupDriver {
   readonly #operationPermits = new Semaphore(MAX_CONCURRENT_OPERATION_COUNT);
   /** Absent in Node.js, where `#operationPermits` starts one operation in each turn of the event loop. */
   readonly #startLimiter = typeof setImmediate === "function" ? undefined : new StartLimiter();
+  /** Returns a promise if a reply must wait for code that the session may need for it. */
+  readonly #waitForCode: (() => Promise<void> | undefined) | undefined;
   #isClosed = false;
 
   /** Calls `createStoredState` once `config` has been validated. */
@@ -68,7 +70,9 @@ export class LookupDriver {
     createStoredState: (session: Session) => StoredState,
     reportOutdatedConfig: (message: string) => void,
     clockOffsetMs?: number,
+    waitForCode?: () => Promise<void> | undefined,
   ) {
+    this.#waitForCode = waitForCode;
     this.#session = new Session(config, transport.usesBrowserUrls, timeoutMs, clockOffsetMs);
     this.#transport = transport;
     this.#storedState = createStoredState(this.#session);
@@ -310,6 +314,8 @@ export class LookupDriver {
     const body = await sendRequest(this.#transport, this.#session, exchange, controller, reportBytes);
     this.#abortControllers.delete(exchange);
     this.#preparatoryExchanges.delete(exchange);
+    const pendingCode = this.#waitForCode?.();
+    if (pendingCode) await pendingCode;
     const event = exchange.finish(body, performance.now());
     // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
     const saving = this.#storedState.startSavingRootRecord();

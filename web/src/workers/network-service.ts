@@ -97,6 +97,8 @@ export class NetworkService {
   /** The lookups and searches of all clients so far. */
   #startCount = 0;
   #runningCount = 0;
+  /** Whether the application may be drawing a result of this worker. */
+  #hasReturnedResult = false;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort, wasmExports: object = {}) {
     this.#wasmExports = wasmExports;
@@ -138,6 +140,7 @@ export class NetworkService {
         new StoredState(session, createFloorStore(), floorLocation === "application", previousState, reportState),
       reportOutdatedConfig,
       clockOffsetMs,
+      () => (this.#hasReturnedResult ? this.#deferredCode?.loadCode() : undefined),
     );
     this.#drivers.set(clientId, driver);
     this.#settings.set(driver, settings);
@@ -192,8 +195,10 @@ export class NetworkService {
     minVersion: bigint,
     settings: OperationSettings,
   ): Promise<OperationEnd> {
-    // The direct path is in the deferred code.
-    if (this.#deferredCode && !this.#settings.get(this.#getDriver(clientId))?.config.relay_urls?.length) {
+    // The direct path is in the deferred code. A lookup that lacks that code may download it synchronously, which
+    // Firefox does on the application's thread, so no result may be drawn while such a lookup runs.
+    const hasRelays = this.#settings.get(this.#getDriver(clientId))?.config.relay_urls?.length;
+    if (this.#deferredCode && (!hasRelays || this.#hasReturnedResult || this.#runningCount > 0)) {
       await this.#deferredCode.loadCode();
     }
     // The encoder would replace a lone surrogate, and so name another record. The empty key is refused as invalid.
@@ -289,6 +294,7 @@ export class NetworkService {
       .runOperation({ ...steps, acceptsLateResult, reportBytes })
       .finally(() => this.#runningCount--);
     const { isLate, output, ...state } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
+    this.#hasReturnedResult = true;
     if (!isLate || acceptsLateResult) return output;
     this.#lateResults.addJob(settings.operationId, output, () => driver.isResultCurrent(state));
     return getDecodingTimeoutRefusal();
