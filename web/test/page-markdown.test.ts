@@ -216,6 +216,17 @@ describe("a Markdown record", () => {
       ]);
     });
 
+    test("strikes out only text that GitHub strikes out, and shows both delimiters of any other pair", async () => {
+      await assertDrawnAsHtml(getTab(), [
+        ["每次~~2片~~改为1片，每日~~三次~~两次", "<p>每次<s>2片</s>改为1片，每日<s>三次</s>两次"],
+        ["Give ~~500mg~~250mg daily~~ at night~~.", "<p>Give ~~500mg~~250mg daily~~ at night~~."],
+        ["每次~~500~~250毫克，每日~~三次~~两次", "<p>每次~~500~~250毫克，每日<s>三次</s>两次"],
+        ["每次~~2片~~1片，每日~~三次~~两次", "<p>每次~~2片~~1片，每日<s>三次</s>两次"],
+        ["5mg~~10mg，每日~~三次~~两次", "<p>5mg~~10mg，每日~~三次~~两次"],
+        ["Give 5mg~~10mg, ~~twice~~ once", "<p>Give 5mg~~10mg, <s>twice</s> once"],
+      ]);
+    });
+
     test("hides a definition without a URL only if a link names its label explicitly", async () => {
       await assertDrawnAsHtml(getTab(), [
         ["[Adults] Rest.\n\n[Adults]: 500mg", '<p><a href="500mg">Adults</a> Rest.<p>[Adults]: 500mg'],

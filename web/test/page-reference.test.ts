@@ -61,6 +61,28 @@ const RECORDS = {
   ),
 };
 
+const ARABIC_TEXT = "ملغ للبالغين كل ست ساعات عند الحاجة";
+const HANGING_STYLE = 'style="margin-left:.5in;text-indent:-.5in"';
+/** The page gives these blocks another direction than their offsets assume. */
+const TURNED_RECORDS = [
+  `<p ${HANGING_STYLE}>${ARABIC_TEXT} w100`,
+  `<div ${HANGING_STYLE}><p>w100<p>${ARABIC_TEXT} w101</div>`,
+  `<div ${HANGING_STYLE}><p dir=rtl>${ARABIC_TEXT} w100</div>`,
+  `<ul><li>${ARABIC_TEXT}<li style="margin-left:-24px"><div>${ARABIC_TEXT}</div><p>w100</ul>`,
+  `<table><tr><td><p ${HANGING_STYLE}>${ARABIC_TEXT} w100<td>w101</table>`,
+];
+/** In each, the page's text is wider than a declared width. */
+const NARROW_COLUMN_RECORDS = [
+  ["table-layout:fixed", "c100 - 20 - 30 - 40 mg"],
+  ["table-layout:fixed", "c100sulfamethoxazole"],
+  ["table-layout:fixed", "<span style=white-space:nowrap>c100 twice a day</span>"],
+  ["", "<div style=width:50px>c100sulfamethoxazole</div>"],
+].map(
+  ([style, line]) =>
+    `<table style="width:200px;overflow-wrap:break-word;${style}"><col width=60><col width=140>` +
+    `<tr valign=top><td>${line}<p>c101<td><p>c102<p>c103</table>`,
+);
+
 async function compareDrawings(tab: RendererTab, html: string): Promise<Comparison> {
   const comparison = compareWords(await readOriginalWords(tab, html), await readPageWords(tab, html, PHONE_WIDTH));
   const overflow = await tab.reader.page.$eval("html", (root) => root.scrollWidth - root.clientWidth);
@@ -88,6 +110,20 @@ describe("an HTML record beside the browser's own drawing", () => {
       assertEqualDrawings(getTab(), RECORDS.hiddenContent));
 
     test("keeps a dose that spaces align", () => assertEqualDrawings(getTab(), RECORDS.spacedRows));
+
+    test("keeps right-to-left text inside the screen, whichever side has its margin", async () => {
+      for (const html of TURNED_RECORDS)
+        assert.deepEqual((await compareDrawings(getTab(), html)).differences, [], html);
+      await getTab().drawRecord({ value: `<ol style="padding:0;margin-left:.5in"><li>${ARABIC_TEXT}`, format: "html" });
+      const position = await getTab().reader.page.$eval("li", (item) => getComputedStyle(item).listStylePosition);
+      assert.equal(position, "inside");
+    });
+
+    test("draws no text over the next column, and frames lines that it wraps differently", async () => {
+      const wrappedRange = createRow("valign=top width=70", ["c100 - 20 - 30 - 40", "c101"], ["c102", "c103"]);
+      for (const html of [...NARROW_COLUMN_RECORDS, wrappedRange])
+        assert.deepEqual((await compareDrawings(getTab(), html)).differences, [], html);
+    });
 
     test("has no unmarked difference in generated exports, and causes no request", async (context) => {
       const failures = [];

@@ -51,15 +51,15 @@ export function convertMarkdown(source: string, messages: RendererMessages): str
 }
 
 /**
- * Makes the delimiters of `2*5 ml`, `2*weight`, `5 mg*3` and `5mg~~10mg` text, so that they pair with no other
- * delimiter. GitHub also reads `~~~` as text.
+ * Makes the delimiters of `2*5 ml`, `2*weight` and `5 mg*3` text, so that they pair with no other delimiter. GitHub
+ * also reads `~~~` as text. `~~` always stays a delimiter, or its partner would strike out other text.
  */
 function parseLiteralDelimiter(state: StateInline, isSilent: boolean): boolean {
   const previous = state.src.charAt(state.pos - 1);
   const pattern = /\p{N}/u.test(previous)
-    ? /^(?:[*_~`]{1,8}(?=\p{N})|\*(?=[\p{LC}(])|~{3,})/u
+    ? /^(?:[*_`]{1,8}(?=\p{N})|\*(?=[\p{LC}(])|~{3,})/u
     : /[\p{L}%]/u.test(previous)
-      ? /^(?:(?:\*|~~)(?=\p{N})|~{3,})/u
+      ? /^(?:\*(?=\p{N})|~{3,})/u
       : /^~{3,}/;
   const delimiter = pattern.exec(state.src.slice(state.pos, state.posMax))?.[0];
   if (!delimiter) return false;
@@ -68,7 +68,19 @@ function parseLiteralDelimiter(state: StateInline, isSilent: boolean): boolean {
   return true;
 }
 
-/** Shows both delimiters of a pair if hiding one would join two digits, as in `2[5](tel:5)`. */
+/** Returns the `~~` delimiters that could be the sign of a range, as in `5mg~~10mg`. */
+function findRangeSigns(tokens: Token[]): Set<Token> {
+  const isRangeSign = (token: Token, index: number): boolean =>
+    token.tag === "s" &&
+    /[\p{L}\p{N}%]$/u.test(tokens[index - 1]?.content.slice(-2) ?? "") &&
+    /^\p{N}/u.test(tokens[index + 1]?.content ?? "");
+  return new Set(tokens.filter(isRangeSign));
+}
+
+/**
+ * Shows both delimiters of a pair if hiding one would join two digits, as in `2[5](tel:5)`, or if both could be the sign
+ * of a range. One such sign is enough if the text has a `~~` without a partner.
+ */
 function restoreDelimitersBetweenDigits(tokens: Token[]): void {
   const visibleDelimiters = new Set<Token>();
   const openers: Token[] = [];
@@ -86,8 +98,11 @@ function restoreDelimitersBetweenDigits(tokens: Token[]): void {
     pendingDelimiters = /\p{N}$/u.test(text.slice(-2)) ? (token.type === "code_inline" ? [token] : []) : undefined;
   }
   const convertToText = (token: Token, content: string): Token => Object.assign(token, { type: "text", content });
+  const rangeSigns = findRangeSigns(tokens);
+  const minSignCount = tokens.some(({ type, content }) => type === "text" && content.includes("~~")) ? 1 : 2;
   for (const [opener, closer] of pairs) {
-    if (!visibleDelimiters.has(opener) && !visibleDelimiters.has(closer)) continue;
+    const isRange = Number(rangeSigns.has(opener)) + Number(rangeSigns.has(closer)) >= minSignCount;
+    if (!isRange && !visibleDelimiters.has(opener) && !visibleDelimiters.has(closer)) continue;
     convertToText(opener, opener.tag === "a" ? "[" : opener.markup);
     convertToText(closer, opener.tag === "a" ? `](${opener.attrGet("href")})` : closer.markup);
   }

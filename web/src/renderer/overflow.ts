@@ -5,6 +5,7 @@
 import { createElement } from "./elements.js";
 import { INLINE_SELECTOR } from "./inline-text.js";
 import type { RendererMessages } from "./options.js";
+import { removeOverhangs } from "./overhangs.js";
 import { selectTableLayouts } from "./paired-lines.js";
 
 /** The least size of a font, as a fraction of its normal one. */
@@ -54,11 +55,11 @@ export function fitContent(root: HTMLElement, messages: RendererMessages, onFit:
   });
   const blocks = [...regions, ...root.querySelectorAll<HTMLElement>(".columns")];
   const numbers = [...root.querySelectorAll<HTMLElement>(".tpir-unbroken:not(.table *, .row *, pre *)")];
-  if (blocks.length + numbers.length === 0) return;
   for (const block of blocks) block.addEventListener("scroll", () => markClippedCells([block]));
   // Each step reads all widths before it changes any, so that the browser computes the layout once.
   const fitBlocks = (): void => {
     for (const notice of root.querySelectorAll(".scroll-notice")) notice.remove();
+    removeOverhangs(root);
     shrinkWideNumbers(root, numbers);
     for (const block of blocks) {
       block.removeAttribute("tabindex");

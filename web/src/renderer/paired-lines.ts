@@ -10,6 +10,8 @@ const BLOCK_SELECTOR = `:not(${INLINE_SELECTOR}, br, img, .omitted, .footnote-re
 const REDRAWN_SELECTOR = "img, details, .omitted, .tpir-text, .columns, .line-separator, .tpir-break";
 /** A larger vertical shift puts a line beside another one. */
 const MAX_SHIFT_PX = 4;
+/** Allows for borders and rounding. */
+const MAX_CELL_OVERFLOW_PX = 1;
 
 /** The notices of content that has no box in the browser's own drawing. */
 export const boxlessNotices = new WeakSet<Element>();
@@ -97,7 +99,8 @@ function describeTopOffset(cell: HTMLElement): string {
 /**
  * Selects the layout of each of `tables` that is displayed and has paired rows, once. The class `desktop` gives it the
  * author's widths. The class `compact` only keeps paired rows from wrapping, and is selected if that moves no line and is
- * no wider. A row gets a frame if its pairing depends on the width of the font, since the page lacks the author's.
+ * no wider, or if text would overflow a cell of the author's width. A row gets a frame if the selected layout moves a
+ * line, or if its pairing depends on what the page lacks: the author's font, and line breaks inside numbers.
  */
 export function selectTableLayouts(tables: HTMLTableElement[]): void {
   const pendingTables = tables.filter(
@@ -105,19 +108,22 @@ export function selectTableLayouts(tables: HTMLTableElement[]): void {
   );
   const rowGroups = pendingTables.map(listRowGroups);
   // All tables change before any is measured, so that the browser computes each layout once.
-  const measureLayout = (className: string): { width: number; lineOffsets: number[][] }[] => {
+  const measureLayout = (className: string): { width: number; lineOffsets: number[][]; hasOverflow: boolean }[] => {
     for (const table of pendingTables) table.classList.add(...className.split(" "));
     const layouts = pendingTables.map((table, index) => ({
       width: table.offsetWidth,
       lineOffsets: rowGroups[index]?.map(measureLineOffsets) ?? [],
+      hasOverflow: className === "desktop" && [...table.querySelectorAll("td, th")].some(isCellOverflowing),
     }));
     for (const table of pendingTables) table.classList.remove(...className.split(" "));
     return layouts;
   };
-  const layouts = ["desktop", "compact", "desktop narrow-font", "desktop wide-font"].map(measureLayout);
+  const layouts = ["desktop", "compact", "desktop narrow-font", "desktop wide-font", "desktop broken-numbers"].map(
+    measureLayout,
+  );
   const screenWidths = pendingTables.map((table) => table.parentElement?.clientWidth ?? 0);
   const classNames = screenWidths.map((screenWidth, tableIndex) => {
-    const [desktop, compact, ...otherFonts] = layouts.map((layout) => layout[tableIndex]);
+    const [desktop, compact, ...variants] = layouts.map((layout) => layout[tableIndex]);
     let isCompact = (compact?.width ?? 0) <= Math.max(desktop?.width ?? 0, screenWidth);
     for (const [index, cells] of rowGroups[tableIndex]?.entries() ?? []) {
       const isShifted = (layout: typeof desktop): boolean =>
@@ -125,12 +131,20 @@ export function selectTableLayouts(tables: HTMLTableElement[]): void {
           (offset, lineIndex) => Math.abs(offset - (desktop?.lineOffsets[index]?.[lineIndex] ?? 0)) > MAX_SHIFT_PX,
         );
       isCompact &&= !isShifted(compact);
-      if (!otherFonts.some(isShifted) && !cells.some((cell) => cell.querySelector(REDRAWN_SELECTOR))) continue;
+      const isUncertain = variants.some(isShifted) || (desktop?.hasOverflow && isShifted(compact));
+      if (!isUncertain && !cells.some((cell) => cell.querySelector(REDRAWN_SELECTOR))) continue;
       for (const cell of cells) cell.dataset.unstyled ??= "the lines of these cells may be paired differently";
     }
-    return isCompact ? "compact" : "desktop";
+    return isCompact || desktop?.hasOverflow ? "compact" : "desktop";
   });
   for (const [index, className] of classNames.entries()) pendingTables[index]?.classList.add(className);
+}
+
+function isCellOverflowing(cell: Element): boolean {
+  const range = new Range();
+  range.selectNodeContents(cell);
+  const [content, box] = [range.getBoundingClientRect(), cell.getBoundingClientRect()];
+  return content.width > 0 && Math.max(box.left - content.left, content.right - box.right) > MAX_CELL_OVERFLOW_PX;
 }
 
 /** Returns the cells with content of each paired row, together with those of the rows that continue it. */

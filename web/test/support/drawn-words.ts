@@ -9,6 +9,8 @@ export interface DrawnWord {
   text: string;
   isVisible: boolean;
   isFramed: boolean;
+  /** The distance by which its text node extends past an edge of its cell, or else of the record. */
+  overflow: number;
   left: number;
   middle: number;
   height: number;
@@ -34,7 +36,16 @@ const READ_WORDS_SOURCE = `(root) => {
     const style = getStyle(element);
     return style["border" + side + "Style"] === "none" ? "" : side + style["border" + side + "Style"] + style["border" + side + "Color"];
   }).join("");
-  const readWord = (text, element, box) => {
+  const measureOverflow = (node) => {
+    const range = root.ownerDocument.createRange();
+    range.selectNodeContents(node);
+    const bounds = (node.parentElement.closest("td, th") ?? root).getBoundingClientRect();
+    const box = range.getBoundingClientRect();
+    // Spaced rows scroll towards their end.
+    const rightOverflow = node.parentElement.closest(".columns") ? 0 : box.right - bounds.right;
+    return Math.max(bounds.left - box.left, rightOverflow);
+  };
+  const readWord = (text, element, box, overflow = 0) => {
     const ancestors = [];
     for (let parent = element; parent !== root.parentElement; parent = parent.parentElement) ancestors.push(parent);
     const [style, styles, cell] = [getStyle(element), ancestors.map(getStyle), element.closest("td, th")];
@@ -45,6 +56,7 @@ const READ_WORDS_SOURCE = `(root) => {
       text,
       isVisible: box.width > 0 && style.visibility === "visible" && (!cell || cell.offsetWidth > 0),
       isFramed: styles.some((style) => style.outlineStyle === "dotted"),
+      overflow,
       left: box.left,
       middle: box.top + box.height / 2,
       height: box.height,
@@ -78,7 +90,7 @@ const READ_WORDS_SOURCE = `(root) => {
       const range = root.ownerDocument.createRange();
       range.setStart(letterNode, offset);
       range.setEnd(letterNode, offset + 1);
-      words.push(readWord(range + digits, letterNode.parentElement, range.getBoundingClientRect()));
+      words.push(readWord(range + digits, letterNode.parentElement, range.getBoundingClientRect(), measureOverflow(node)));
     }
     if (node.data) previousNode = node;
   }

@@ -118,7 +118,9 @@ export function generateHtml(seed: number): string {
     });
     const columns = isChosen(8) ? `<colgroup><col><col${formatStyle("visibility:collapse")}></colgroup>` : "";
     const attributes = pickItem(["", ' width="100%"', " cellspacing=0 cellpadding=4", " border=1"]);
-    const style = formatStyle(isChosen(2) && "border-collapse:collapse");
+    // The seed selects the layout, so that the other choices of a regression seed stay the same.
+    const layout = seed % 5 === 4 && `table-layout:fixed;width:${50 * columnCount}px;overflow-wrap:break-word`;
+    const style = formatStyle(isChosen(2) && "border-collapse:collapse", layout);
     return `<table${attributes}${style}>${columns}${rows.join("")}</table>`;
   };
 

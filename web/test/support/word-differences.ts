@@ -29,6 +29,10 @@ export function compareWords(original: DrawnWord[], page: DrawnWord[]): Comparis
   const pairs = originalWords.map((word, index): WordPair => [word, pageWords[index] ?? word]);
   const { differences } = comparison;
   differences.push(...listMissingNotices(original, page), ...listMovedDoses(pairs));
+  // A frame does not excuse text that is cut, or drawn over another cell.
+  for (const { text, overflow } of pageWords) {
+    if (overflow > 2) differences.push(`${text} extends ${overflow} px past an edge`);
+  }
   const countLines = ({ cellIndex }: DrawnWord): number =>
     originalWords.filter((word) => word.cellIndex === cellIndex).length;
   const unframedPairs = pairs.filter(([, word]) => !word.isFramed);
