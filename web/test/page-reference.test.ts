@@ -12,6 +12,7 @@ const SEED_COUNT = Number(process.env.REFERENCE_SEED_COUNT ?? 60);
 /** In this record, a notice widens a column, which wraps the lines of another row. */
 const REGRESSION_SEEDS = [1188];
 const PHONE_WIDTH = 360;
+const LONG_LABEL = "and children over twelve years with normal kidneys";
 const BLANK_LINE = '<p style="margin:0;height:11pt"><span></span></p>';
 
 function createRow(attributes: string, ...cells: string[][]): string {
@@ -34,6 +35,7 @@ const RECORDS = {
       ["c100", "c101", "c102"],
       [`${BLANK_LINE}c103`, "c104"],
     ),
+    `<table><tr valign=top><td>c100 ${LONG_LABEL}<br>c101<td width=80>c102&nbsp;mg 5&nbsp;c103</table>`,
     `<table><tr valign=top><td rowspan=2>c100 for children over six years of age<br>c101<td>c102<tr><td>c103</table>`,
   ],
   lists: ["ul type=disc", "ul style=margin:0", 'ol style="padding-inline-start:48px"'].map(
@@ -117,6 +119,21 @@ describe("an HTML record beside the browser's own drawing", () => {
       await getTab().drawRecord({ value: `<ol style="padding:0;margin-left:.5in"><li>${ARABIC_TEXT}`, format: "html" });
       const position = await getTab().reader.page.$eval("li", (item) => getComputedStyle(item).listStylePosition);
       assert.equal(position, "inside");
+    });
+
+    test("keeps a hanging indent and a list marker of Markdown inside the screen", async () => {
+      const tab = getTab();
+      for (const tags of ["<blockquote><p", "<ul><li", "<figure><p"]) {
+        const glyphs = await tab.drawGlyphs({ value: `${tags} style="text-indent:-30pt">1250 mg`, format: "markdown" });
+        assert.ok(glyphs.length > 0 && glyphs.every(({ isVisible }) => isVisible), tags);
+      }
+      await tab.drawRecord({ value: '<ol><li style="margin-left:0">1250 mg', format: "markdown" });
+      assert.equal(await tab.reader.page.$eval("li", (item) => getComputedStyle(item).listStylePosition), "inside");
+    });
+
+    test("known bug: moves the lines of a row that only the widths of its columns break", async () => {
+      const html = "<table><tr valign=top><td width=40>c100 c101<td width=40>c102 c103</table>";
+      assert.ok((await compareDrawings(getTab(), html)).differences.includes("c100 and c103 now share a line"));
     });
 
     test("draws no text over the next column, and frames lines that it wraps differently", async () => {

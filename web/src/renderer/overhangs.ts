@@ -1,10 +1,12 @@
 // Keeps text that starts outside its block inside the record, or inside its cell. applied-styles.ts limits the offsets
-// for the direction that the record declares, but direction.ts may give a block the other one, so these are measured.
+// for a browser's own drawing. On the page a block may have another direction or less indentation, so these are measured.
 
 import { INLINE_SELECTOR } from "./inline-text.js";
 
 /** Allows for borders and rounding. */
 const TOLERANCE_PX = 2;
+/** With less space before its item, a list marker would be outside the record. */
+const MIN_MARKER_CLEARANCE_PX = 12;
 /** `formatLength` writes a negative length as `calc(-…)`. */
 const NEGATIVE_OFFSET_SELECTOR = '[style*="calc(-"]';
 const BLOCK_SELECTOR = `:is(${NEGATIVE_OFFSET_SELECTOR}, ${NEGATIVE_OFFSET_SELECTOR} *):not(${INLINE_SELECTOR}, br, img)`;
@@ -25,7 +27,9 @@ export function removeOverhangs(root: HTMLElement): void {
     return indent < 0 && measureStartClearance(block) + indent < -TOLERANCE_PX;
   });
   for (const block of hangingBlocks) removeOffset(block, "text-indent");
-  const items = listDisplayed(".authored li[dir=rtl]").filter((item) => measureStartClearance(item) < TOLERANCE_PX);
+  const items = listDisplayed(".markup li[style], .authored li[dir=rtl]").filter(
+    (item) => measureStartClearance(item) < MIN_MARKER_CLEARANCE_PX,
+  );
   for (const item of items) item.style.listStylePosition = "inside";
 }
 

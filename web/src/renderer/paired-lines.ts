@@ -13,6 +13,11 @@ const MAX_SHIFT_PX = 4;
 /** Allows for borders and rounding. */
 const MAX_CELL_OVERFLOW_PX = 1;
 
+/** Two quantities, between which a narrow column may wrap a line. */
+const QUANTITY_PAIR_PATTERN = /\p{N}\s?\p{L}\P{N}*\s\p{N}/u;
+
+/** The cells without a forced line break whose quantities the author may have put on separate lines by a width. */
+const wrappingCells = new WeakSet<Element>();
 /** The notices of content that has no box in the browser's own drawing. */
 export const boxlessNotices = new WeakSet<Element>();
 
@@ -22,6 +27,7 @@ export const boxlessNotices = new WeakSet<Element>();
  */
 export function markPairedRows(table: HTMLTableElement): void {
   let remainingRowCount = 0;
+  const hasWidths = table.matches("[data-width]") || !!table.querySelector("[data-width]");
   for (const row of [...table.rows].filter((row) => !row.hidden)) {
     if (!row.previousElementSibling) remainingRowCount = 0;
     const cells = [...row.cells].filter(
@@ -33,7 +39,12 @@ export function markPairedRows(table: HTMLTableElement): void {
     const spannedRowCount = multilineCells.reduce((count, cell) => Math.max(count, cell.rowSpan || Infinity), 0);
     const isProse = lineLengths.some((lengths) => lengths.some((length) => length > PAGE_COLUMN_COUNT));
     const startsLevel = cells.every(isAlignedAtTop) && new Set(cells.map(describeTopOffset)).size === 1;
-    const hasPositionedCell = multilineCells.length === 1 && cells.length > 1 && !isProse && !startsLevel;
+    for (const [index, cell] of hasWidths && !isProse ? cells.entries() : []) {
+      if (lineLengths[index]?.length === 1 && QUANTITY_PAIR_PATTERN.test(cell.textContent ?? ""))
+        wrappingCells.add(cell);
+    }
+    const hasPosition = !startsLevel || cells.some((cell) => wrappingCells.has(cell));
+    const hasPositionedCell = multilineCells.length === 1 && cells.length > 1 && !isProse && hasPosition;
     if (remainingRowCount > 0) row.classList.add("paired", "continued");
     else if (multilineCells.length > 1 || spannedRowCount > 1 || hasPositionedCell) row.classList.add("paired");
     remainingRowCount = Math.max(remainingRowCount, spannedRowCount) - 1;
@@ -159,13 +170,14 @@ function listRowGroups(table: HTMLTableElement): HTMLTableCellElement[][] {
   return groups;
 }
 
-/** Returns the distance of each cell's content, line break and block from the first of them. */
+/** Returns the distance of each cell's content, line break and block, and of a wrapping cell's end, from the first of them. */
 function measureLineOffsets(cells: HTMLTableCellElement[]): number[] {
   const range = new Range();
   const tops = cells.flatMap((cell) => {
     range.selectNodeContents(cell);
     const parts = [range, ...cell.querySelectorAll(`br:not(.tpir-break), ${BLOCK_SELECTOR}:not([hidden], [hidden] *)`)];
-    return parts.map((part) => part.getBoundingClientRect().top);
+    const partTops = parts.map((part) => part.getBoundingClientRect().top);
+    return wrappingCells.has(cell) ? [...partTops, range.getBoundingClientRect().bottom] : partTops;
   });
   return tops.map((top) => top - (tops[0] ?? 0));
 }
