@@ -32,7 +32,7 @@ NAMESPACE_COMMAND += ["bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?'
 # These take minutes, and start first so that none runs alone at the end.
 SLOW_PATTERNS = ("checkers/", "F324", "F521", "F641", "K27")
 # These check a rate or a latency, and run after the others with more cores each.
-TIMING_PATTERNS = ("F1005", "K18", "K24", "F723", "F812", "F1075", "F1076")
+TIMING_PATTERNS = ("F1005", "K18", "K24", "F723", "F812", "F1075", "F1076", "F1152")
 TIMING_CORES_PER_JOB = 8
 # These run last, alone on every core.
 WHOLE_HOST_PATTERNS = ("K25", "F1074", "F1077", "F1078", "F1081")

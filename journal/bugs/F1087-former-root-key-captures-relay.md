@@ -10,3 +10,4 @@
 - **Test:** `a_relay_and_a_rebuilt_mirror_adopt_no_anonymous_offer_before_they_have_reached_the_others` in `rival_roots.rs`,
   `a_relay_whose_first_links_have_a_rival_document_follows_the_other_operators` in `rival_roots.rs`,
   `two_operators_establish_no_document_of_a_former_key_in_any_order` in `root_reports.rs`.
+- **Still open:** [F1237](F1237-lying-operator-captures-isolated-node.md).

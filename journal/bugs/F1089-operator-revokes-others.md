@@ -7,3 +7,4 @@
   update` and `owner apply` print each descriptor that they sign.
 - **Cost:** A `previous.crt` of release 0.4.0 needs `--issuer`, and for an operator the network.
 - **Test:** `an_operator_revokes_no_key_of_another_organisation` in `operator_files.rs`.
+- **Still open:** [F1240](F1240-unproven-file-revokes-unseen-keys.md).

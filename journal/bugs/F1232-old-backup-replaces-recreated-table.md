@@ -12,3 +12,4 @@
 - **Rejected:** Refusing the former deployment needs a fact that survives the loss of every disk. An export has no header for the table id, and the
   owner's key directory never learns that a table was created.
 - **Test:** `restores.rs::backups_of_an_exported_table_do_not_replace_the_table_that_was_created_from_the_export`.
+- **Still open:** [F1236](F1236-old-backup-replaces-recreated-table.md).

@@ -9,3 +9,4 @@
   with limits cannot be recognised.
 - **Rejected:** Limits in the editor's file would be missing from every existing file, and that editor could remove them.
 - **Test:** `restores.rs::a_new_table_takes_no_credential_that_may_have_had_limits`.
+- **Still open:** [F1239](F1239-old-admin-token-loses-its-limits.md).

@@ -14,3 +14,4 @@
   the former mirror from nodes that have not restarted. A check at the publisher needs a key per mirror in the descriptor.
 - **Test:** `moved_mirrors.rs::a_moved_mirrors_former_process_sends_no_receipts`,
   `moved_mirrors.rs::receipts_follow_the_process_behind_the_mirror_address`.
+- **Still open:** [F1238](F1238-configured-former-mirror-serves-stale-records.md).
