@@ -190,6 +190,7 @@ impl RelayExchange {
     /// Records that the driver cancels the request because its operation no longer needs it. Call it before [`Self::finish`].
     pub fn record_cancellation(&mut self) {
         self.is_cancelled = true;
+        self.session.lock().get_relays().record_cancellation(self.status.sent_at);
     }
 
     pub fn get_deadline(&self) -> Duration {

@@ -43,6 +43,8 @@ pub(in crate::sans_io) struct Relays {
     pub(super) current_index: Option<usize>,
     /// Present while every relay is failing. It is when all were last asked.
     outage_checked_at: Option<Duration>,
+    /// When every relay last failed an operation. After it, only probes have renewed `outage_checked_at`.
+    outage_recorded_at: Duration,
     /// An estimate for the client's own link, which includes the transfer of a view.
     round_trip: Option<Duration>,
     /// The most recently used comes first.
@@ -149,6 +151,7 @@ impl Relays {
             view_requested_at: None,
             current_index: None,
             outage_checked_at: None,
+            outage_recorded_at: Duration::ZERO,
             round_trip: None,
             parts: VecDeque::new(),
         }
@@ -184,8 +187,13 @@ impl Relays {
     /// Records that every relay has failed an operation that began at `started_at`. That is no outage if one has served another.
     pub(super) fn record_outage(&mut self, started_at: Duration, now: Duration) {
         if self.relays.iter().all(|relay| !relay.has_served_since(started_at)) {
-            self.outage_checked_at = Some(now);
+            (self.outage_checked_at, self.outage_recorded_at) = (Some(now), now);
         }
+    }
+
+    /// Ends an outage that the request sent at `sent_at` may have renewed, since its relay might still have replied.
+    pub(super) fn record_cancellation(&mut self, sent_at: Duration) {
+        self.outage_checked_at.take_if(|_| sent_at > self.outage_recorded_at);
     }
 
     pub(super) fn has_outage(&self, now: Duration) -> bool {

@@ -43,6 +43,8 @@ pub struct TestClient<'a> {
     pub wake_delay: Duration,
     /// The client does not run during this time. Its timers then fire before it reads any reply.
     pub suspension: Range<Duration>,
+    /// Whether the driver cancels its requests to relays before work on a key, as in a browser.
+    pub cancels_relay_requests: bool,
     wall_clock: Arc<Mutex<Duration>>,
     /// Each exchange is with the index of the concurrent lookup that has started it.
     replies: VecDeque<(Duration, (usize, AnyExchange), Response)>,
@@ -107,6 +109,7 @@ impl<'a> TestClient<'a> {
             wake_delay: Duration::ZERO,
             wall_clock,
             suspension: Range::default(),
+            cancels_relay_requests: false,
             replies: VecDeque::new(),
             lookup_index: 0,
         }
@@ -252,7 +255,23 @@ impl<'a> TestClient<'a> {
                     self.deliver_next_reply(planner, time + self.wake_delay);
                 }
                 PlannerStep::Refuse(refusal) => return Err(refusal),
-                step => return Ok(step),
+                step => {
+                    if self.cancels_relay_requests {
+                        self.cancel_relay_requests();
+                    }
+                    return Ok(step);
+                }
+            }
+        }
+    }
+
+    fn cancel_relay_requests(&mut self) {
+        for (time, exchange, response) in std::mem::take(&mut self.replies) {
+            if let (_, AnyExchange::Relay(mut exchange)) = exchange {
+                exchange.record_cancellation();
+                exchange.finish(None, self.now);
+            } else {
+                self.replies.push_back((time, exchange, response));
             }
         }
     }

@@ -54,6 +54,31 @@ fn no_lookup_or_preparation_is_direct_two_seconds_after_an_outage_of_any_length(
 }
 
 #[test]
+fn cancelled_probes_do_not_renew_an_outage() {
+    let model = Model::new();
+    for (interval, is_silent) in [SECOND / 20, SECOND / 2].into_iter().flat_map(|time| [(time, false), (time, true)]) {
+        let recovery_time = START_TIME + SECOND * 4;
+        // A direct lookup verifies before a relay can answer a probe.
+        let mut client = TestClient::with_relays(&model, (2, true), |request, response| match request.time {
+            time if time >= recovery_time => response.with_delay(SECOND / 4),
+            _ if is_silent => Response::SILENCE,
+            _ => Response::CONNECTION_REFUSED,
+        });
+        client.cancels_relay_requests = true;
+        client.run_lookup(&generate_key(0)).unwrap();
+        // The cancellation of the requests that have shown the outage does not end it.
+        assert!(client.run_lookup(&generate_key(0)).unwrap().1 < SECOND / 4);
+        while client.now < recovery_time + SECOND * 2 {
+            client.run_lookup(&generate_key(1)).unwrap();
+            client.now += interval;
+        }
+        client.direct_requests.clear();
+        client.run_lookup(&generate_key(2)).unwrap();
+        assert!(client.direct_requests.is_empty(), "interval {interval:?}, is_silent {is_silent}");
+    }
+}
+
+#[test]
 fn a_new_reader_finds_the_only_working_relay() {
     let model = Model::new();
     for (index, relay_count) in (0..24).zip([3, 8, 24].into_iter().cycle()) {
