@@ -15,6 +15,9 @@ use super::storage_queue::StorageQueue;
 use super::transport::{Owner, get_current_owner};
 use crate::sans_io::Floor;
 
+/// Bounds the wait of an ending runtime for a job that is writing the export.
+const REMOVAL_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// Clones share the exchange.
 #[derive(Clone)]
 pub(super) struct ReservationDirectory {
@@ -31,6 +34,23 @@ struct ExportFile {
     directory: Arc<Path>,
     path: PathBuf,
     exists: bool,
+}
+
+/// Removes the file when its task ends. A process can exit without dropping a job of the blocking pool, so no job owns it.
+struct ExportOwner(Arc<Mutex<Option<ExportFile>>>);
+
+impl ExportOwner {
+    /// Returns a job that calls [`ExportFile::exchange_exports`], unless `self` has been dropped.
+    fn create_job(&self, export: Option<Vec<u8>>) -> impl FnOnce() -> Option<Vec<Vec<u8>>> + use<> {
+        let file = self.0.clone();
+        move || file.lock().as_mut()?.exchange_exports(export)
+    }
+}
+
+impl Drop for ExportOwner {
+    fn drop(&mut self) {
+        drop(self.0.try_lock_for(REMOVAL_TIMEOUT).map(|mut file| file.take()));
+    }
 }
 
 impl ReservationDirectory {
@@ -56,15 +76,15 @@ impl ReservationDirectory {
 
     async fn run_exchange(self, floor: Floor, clock_origin: Instant, mut usage: Arc<()>) -> Option<()> {
         let path = self.path.join(format!("{:016x}", getrandom::u64().ok()?));
-        let mut file = ExportFile { directory: self.path.clone(), path, exists: false };
+        let file = ExportFile { directory: self.path.clone(), path, exists: false };
+        let (owner, mut has_export) = (ExportOwner(Arc::new(Mutex::new(Some(file)))), false);
         loop {
             let export = floor.export_reservations(clock_origin.elapsed());
-            if export.is_none() && !file.exists {
+            if export.is_none() && !has_export {
                 usage = Arc::try_unwrap(usage).err()?;
             }
-            let imports;
-            (imports, file) = self.queue.run_job(move || (file.exchange_exports(export), file)).await.ok()?;
-            if let Some(imports) = imports {
+            has_export = export.is_some();
+            if let Some(imports) = self.queue.run_job(owner.create_job(export)).await.ok()? {
                 floor.import_reservations(&imports, clock_origin.elapsed());
             }
             sleep(Floor::EXCHANGE_INTERVAL).await;
@@ -125,6 +145,21 @@ mod tests {
     use std::time::SystemTime;
 
     use super::*;
+
+    #[test]
+    fn export_is_removed_with_its_task_although_a_job_is_pending() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("export");
+        let file = ExportFile { directory: directory.path().into(), path: path.clone(), exists: false };
+        let owner = ExportOwner(Arc::new(Mutex::new(Some(file))));
+        owner.create_job(Some(vec![1]))();
+        assert!(path.exists());
+        let pending_job = owner.create_job(Some(vec![2]));
+        drop(owner);
+        assert!(!path.exists());
+        pending_job();
+        assert!(!path.exists());
+    }
 
     #[test]
     fn export_of_a_stopped_process_is_removed_even_after_a_clock_step() {
