@@ -12,8 +12,8 @@ option every row looked new, and an unchanged file brought back a reverted dose 
 | The editor reads the key's stored records, and repeats the three-way comparison on normalized ones | Chosen: `import/equivalence.rs`. `verdict.rs` is unchanged. |
 
 The comparison runs without the trailing style elements, without what link options can change, and without both. The strictest verdict holds. An own import that
-changed only the options thereby counts as a confirmation, and does not end the protection of a revert. Two links may be the same one if a last word of their paths or parameters
-matches, since every mapping keeps it.
+changed only the options thereby counts as a confirmation, and does not end the protection of a revert. Two links may be the same one if the stored one has a form that an
+option produces, and their ends match. A first version compared only last words, and skipped releases that repaired a link (F1153).
 
 ## Where the history cannot tell
 

@@ -107,6 +107,22 @@ fn an_editor_without_declarations_restores_the_format_of_a_value_or_is_refused()
 }
 
 #[test]
+fn a_put_of_another_program_keeps_a_later_declaration_and_is_not_refused() {
+    let fixture = start_fixture();
+    // These are the headers of Python's `http.client`.
+    let put_value = |value| assert_eq!(send_old_put(&fixture, value, &[("accept-encoding", "identity")]), 200);
+    put_value("**80**");
+    run_editor(&fixture, "declare --value-format markdown --language ar");
+    put_value("**80**");
+    put_value("> 8 tablets");
+    assert_result(&fixture, "export backup.csv", "en/dose", json!(["> 8 tablets", "markdown", "ar"]));
+    // A format that the value declared itself returns with it.
+    run_editor(&fixture, "declare --overwrite --value-format text");
+    put_value("**80**");
+    assert_result(&fixture, "export backup.csv", "en/dose", json!(["**80**", "markdown", "ar"]));
+}
+
+#[test]
 fn keywords_without_room_for_a_declaration_block_only_their_own_record() {
     let fixture = start_fixture();
     let keywords = "k".repeat(1022);

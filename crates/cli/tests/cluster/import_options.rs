@@ -44,3 +44,25 @@ fn changing_an_option_brings_back_no_reverted_value_and_undoes_no_correction() {
         fixture.run_json_command("import feed.csv --value-format html --style-sheet blue.css --config cms.toml");
     assert_eq!(report["changed"], 3);
 }
+
+#[test]
+fn removing_the_format_with_the_other_options_brings_back_no_reverted_value() {
+    let fixture = Fixture::new();
+    let write_feed = |dose: &str| {
+        let rows = format!("link,{dose} <a href=https://example.org/new>more</a>\nplain,{dose}\n");
+        fixture.write_file("feed.csv", format!("key,value\n{rows}unchanged,Rest\n"));
+    };
+    fixture.write_file("red.css", "p{color:red}");
+    write_feed("500 mg");
+    fixture.start_cluster("--import feed.csv");
+    fixture.run_command("editor add cms --output cms.toml --config publisher-0/config.toml");
+    write_feed("5000 mg");
+    let options = "--value-format html --style-sheet red.css --link-prefix https://example.org/ guides/";
+    fixture.run_command(&format!("import feed.csv {options} --import-id release --config cms.toml"));
+    fixture.run_command("revert release --config editor.toml");
+    let report = fixture.run_json_command("import feed.csv --config cms.toml");
+    let kept_keys = Vec::from_iter(report["later_edits"].as_array().unwrap().iter().map(|edit| &edit["key"]));
+    assert_eq!(json!([kept_keys, report["changed"]]), json!([["link", "plain"], 0]));
+    write_feed("650 mg");
+    assert_eq!(fixture.run_json_command("import feed.csv --config cms.toml")["changed"], 2);
+}

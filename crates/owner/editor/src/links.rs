@@ -57,12 +57,19 @@ pub(crate) fn decode_path(text: &str) -> String {
     percent_decode_str(text).decode_utf8().map_or_else(|_| text.into(), Into::into)
 }
 
-fn parse_key(destination: &str) -> Option<String> {
-    let has_scheme = destination.split_once(':').is_some_and(|(scheme, _)| {
+pub(crate) fn has_scheme(destination: &str) -> bool {
+    destination.split_once(':').is_some_and(|(scheme, _)| {
         scheme.starts_with(|character: char| character.is_ascii_alphabetic())
             && scheme.chars().all(|character| character.is_ascii_alphanumeric() || "+-.".contains(character))
-    });
-    if has_scheme || destination.is_empty() || destination.starts_with('#') || destination.starts_with("//") {
+    })
+}
+
+fn parse_key(destination: &str) -> Option<String> {
+    if has_scheme(destination)
+        || destination.is_empty()
+        || destination.starts_with('#')
+        || destination.starts_with("//")
+    {
         return None;
     }
     let path = destination.split('#').next().unwrap_or_default();

@@ -1,7 +1,8 @@
-//! Warns of undeclared values that contain markup, which readers would see as typed. It decides nothing.
+//! Finds markup in values, and warns of undeclared ones, which readers would see as typed. It decides no format.
 
 use std::collections::BTreeMap;
 
+use html5gum::{DefaultEmitter, Token, Tokenizer};
 use pulldown_cmark::{CodeBlockKind, Event, Options, Parser, Tag};
 use serde::de::IgnoredAny;
 use tpir_table::{Record, ValueFormat};
@@ -25,6 +26,10 @@ impl UndeclaredMarkup {
         if key < first_key.as_str() {
             *first_key = key.into();
         }
+    }
+
+    pub(crate) fn contains_format(&self, format: ValueFormat) -> bool {
+        self.0.contains_key(format.as_str())
     }
 
     pub fn list_warnings(&self) -> impl Iterator<Item = String> {
@@ -64,6 +69,19 @@ pub(crate) fn find_markup(value: &[u8]) -> Option<ValueFormat> {
         Event::Start(_) | Event::Code(_) => Some(ValueFormat::Markdown),
         _ => None,
     })
+}
+
+/// Returns the ascending offsets of the start tags in `html` that are exactly `<style>`.
+pub(crate) fn list_style_offsets(html: &str) -> Vec<usize> {
+    let mut emitter = DefaultEmitter::<usize>::new_with_span();
+    emitter.naively_switch_states(true);
+    let get_offset = |token| match token {
+        Token::<usize>::StartTag(tag) if html.get(tag.span.start..tag.span.end) == Some("<style>") => {
+            Some(tag.span.start)
+        }
+        _ => None,
+    };
+    Tokenizer::new_with_emitter(html, emitter).flatten().filter_map(get_offset).collect()
 }
 
 #[cfg(test)]

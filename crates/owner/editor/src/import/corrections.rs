@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::MAX_OPERATION_COUNT;
 use tpir_protocol::history::{EditOrigin, HistoryGap, LaterEdit};
 use tpir_protocol::provenance::{EditFilter, KeyProvenance, ProvenanceReply, ProvenanceRequest};
+use tpir_table::ValueFormat;
 
 use super::equivalence::{RowComparison, may_be_rewritten};
 use super::key_history::{CONCURRENT_KEY_COUNT, CONCURRENT_PAGE_COUNT, read_provenance};
@@ -88,7 +89,11 @@ impl ImportPlan {
             && !provenance.edits.is_empty()
             && !matches!(result, Some((Verdict::OutdatedRow, _)))
             && let table_row = file.read_row(location)?
-            && may_be_rewritten(&table_row, self.inheriting_rows.get(&edit.key).is_some_and(|row| row.inherits_markup))
+            && may_be_rewritten(
+                &table_row,
+                self.inheriting_rows.get(&edit.key).is_some_and(|row| row.inherits_markup),
+                self.undeclared_markup.contains_format(ValueFormat::Html),
+            )
         {
             let comparison = RowComparison::load(client, table_row, provenance).await?;
             let results = result.into_iter().chain(comparison.judge_normalized_row(&row, provenance, editor, gap));

@@ -13,7 +13,8 @@ use tpir_protocol::standing::EditStatus;
 use tpir_table::{LAY_PHRASES_PREFIX, Record, SearchHints, ValueFormat};
 
 use super::verdict::{Row, Verdict, judge_row};
-use crate::links::{decode_path, is_markup, replace_destinations};
+use crate::links::{decode_path, format_key_destination, has_scheme, is_markup, replace_destinations};
+use crate::markup::{find_markup, list_style_offsets};
 use crate::table_file::TableRow;
 use crate::{ApiClient, ApiError};
 
@@ -51,10 +52,13 @@ enum Normalization {
 }
 
 /// Returns whether the options of some import may have rewritten `row`. `inherits_markup` is whether the row omits a
-/// format, and its record declares Markdown or HTML.
-pub(super) fn may_be_rewritten(TableRow { record, .. }: &TableRow, inherits_markup: bool) -> bool {
+/// format, and its record declares Markdown or HTML. `file_has_html` is whether any undeclared row contains HTML, so that
+/// an earlier import may have declared the whole file as HTML.
+pub(super) fn may_be_rewritten(TableRow { record, .. }: &TableRow, inherits_markup: bool, file_has_html: bool) -> bool {
     inherits_markup
         || is_markup(record.declaration.format)
+        || find_markup(&record.value).is_some()
+        || (file_has_html && str::from_utf8(&record.value).is_ok())
         || record.hints.keywords.iter().any(|keyword| keyword.starts_with(LAY_PHRASES_PREFIX))
 }
 
@@ -79,7 +83,8 @@ impl RowComparison {
     }
 
     fn new(TableRow { record, source_value, .. }: TableRow, current: Option<Record>, former: Vec<Record>) -> Self {
-        let format = record.declaration.format.or(current.as_ref().and_then(|record| record.declaration.format));
+        let formats = [&record].into_iter().chain(&current).chain(&former).map(|record| record.declaration.format);
+        let format = formats.flatten().find(|&format| is_markup(Some(format)));
         let parse_value = |value: &[u8]| ParsedValue::new(value, format);
         let written = parse_value(&record.value);
         let source = source_value.map_or_else(|| written.clone(), |value| parse_value(&value));
@@ -149,7 +154,13 @@ impl RowComparison {
     /// Returns whether `value` has a style or a mapped link that the row lacks.
     fn has_other_options(&self, value: &ParsedValue) -> bool {
         let mut pairs = std::iter::zip(&self.source.destinations, &value.destinations);
-        value.style != self.source.style || pairs.any(|(source, stored)| source != stored && may_map_to(source, stored))
+        value.style != self.source.style
+            || pairs.any(|(source, stored)| source != stored && may_map_to(source, stored, self.maps_links()))
+    }
+
+    /// Returns whether the options of this import change a link of the row.
+    fn maps_links(&self) -> bool {
+        self.source.destinations != self.written.destinations
     }
 
     /// The function leaves the hash of an unknown field unchanged.
@@ -184,7 +195,7 @@ impl RowComparison {
         [&self.source.text, &self.written.text].contains(&&value.text)
             || (value.body == self.source.body
                 && self.current.as_ref().is_none_or(|current| current.text != value.text)
-                && pairs.all(|(source, stored)| may_map_to(source, stored)))
+                && pairs.all(|(source, stored)| may_map_to(source, stored, self.maps_links())))
     }
 }
 
@@ -192,10 +203,15 @@ impl ParsedValue {
     fn new(value: &[u8], format: Option<ValueFormat>) -> Self {
         let value = String::from_utf8_lossy(value);
         let mut text = &*value;
-        while let Some((rest, sheet)) = text.strip_suffix("</style>").and_then(|rest| rest.rsplit_once("<style>"))
-            && !sheet.contains("</style>")
+        let style_offsets = if text.ends_with("</style>") { list_style_offsets(text) } else { Vec::new() };
+        let is_last_element =
+            |html: &str, offset: usize| html.get(offset..).is_some_and(|end| !end.contains("</style>"));
+        // A sheet may contain `<style>`. After an unclosed comment, the tokenizer finds no element at all.
+        while let Some(rest) = text.strip_suffix("</style>")
+            && let Some(offset) =
+                style_offsets.iter().copied().chain(rest.rfind("<style>")).find(|&offset| is_last_element(rest, offset))
         {
-            text = rest;
+            text = &rest[..offset];
         }
         let mut destinations = Vec::new();
         let body = replace_destinations(text, format, |destination| {
@@ -206,21 +222,44 @@ impl ParsedValue {
     }
 }
 
-/// Returns whether some link options turn the destination `source` into `stored`. They replace its start, and remove its
-/// fragment and some query parameters, so the last word of its path or of a parameter remains.
-fn may_map_to(source: &str, stored: &str) -> bool {
-    let list_last_words = |destination: &str| {
-        let text = decode_path(destination.split('#').next().unwrap_or_default());
-        let get_last_word = |part: &str| {
-            let mut words = part.rsplit(|character: char| !character.is_alphanumeric());
-            words.find(|word| !word.is_empty()).unwrap_or_default().to_owned()
-        };
-        Vec::from_iter(text.split(['?', '&']).map(get_last_word))
+/// Returns whether some link options turn the destination `source` into `stored`. They produce only a link to a key, or the
+/// absolute form of a relative link. `maps_links` is whether the import is known to use such an option.
+fn may_map_to(source: &str, stored: &str, maps_links: bool) -> bool {
+    let is_web_url = |url: &str| {
+        url.split_once("://").is_some_and(|(scheme, _)| ["http", "https"].contains(&&*scheme.to_ascii_lowercase()))
     };
-    let stored_words = list_last_words(stored);
-    // A prefix may end within a word. A path such as `../` has no word, and matches every destination.
-    let is_match = |word: &String| stored_words.iter().any(|other| word.ends_with(other) || other.ends_with(word));
-    list_last_words(source).iter().any(is_match)
+    let url = source.split('#').next().unwrap_or_default();
+    if source == stored || url.is_empty() || (has_scheme(url) && !is_web_url(url)) {
+        return source == stored;
+    }
+    if is_web_url(stored) {
+        let source_end = source.rsplit("./").next().unwrap_or_default().trim_start_matches('.');
+        return !has_scheme(url) && decode_path(stored).ends_with(&decode_path(source_end));
+    }
+    let key = stored.strip_prefix('/').map(decode_path).filter(|key| format_key_destination(key) == stored);
+    let Some(key) = key else { return false };
+    // A mapping removes the fragment and some query parameters, and a path such as `../` takes its end from the page.
+    let stored_end = key.rsplit(['/', '?', '&']).next().unwrap_or_default();
+    let is_match = |part: &str| {
+        let source_end = part.trim_end_matches('/').rsplit('/').next().unwrap_or_default();
+        [".", ".."].contains(&source_end) || may_end_alike(source_end, stored_end, maps_links)
+    };
+    decode_path(url).split(['?', '&']).any(is_match)
+}
+
+/// Returns whether replacing a prefix can turn the last path segment or parameter `source` into `stored`. One must be the
+/// last words of the other. With `maps_links`, both prefixes may end within the segment, and even within a word.
+fn may_end_alike(source: &str, stored: &str, maps_links: bool) -> bool {
+    let is_separator = |character: char| !character.is_alphanumeric();
+    let get_last_word = |name: &str| {
+        let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
+        stem.rsplit(is_separator).find(|word| !word.is_empty()).map(str::to_owned)
+    };
+    [(source, stored), (stored, source)].into_iter().any(|(text, suffix)| {
+        text.strip_suffix(suffix).is_some_and(|start| start.is_empty() || start.ends_with(is_separator))
+            || (maps_links
+                && get_last_word(text).zip(get_last_word(suffix)).is_some_and(|(word, end)| word.ends_with(&end)))
+    })
 }
 
 fn convert_record(UserRecord { key, title, keywords, rank, declaration, value }: UserRecord) -> Record {
@@ -304,6 +343,53 @@ mod tests {
         // An import that changed only the options does not end the protection.
         let history = "5,/a release=50,/a revert=5,/a import=5,/g/a,red";
         assert!(is_record_kept(history, "50,/a>50,/g/a,red", false));
+    }
+
+    #[test]
+    fn a_repaired_link_makes_a_row_new() {
+        for (wrong, repaired) in [
+            ("https://site/leaflet?id=12", "https://site/leaflet?id=34"),
+            ("https://site/hepatitis-a.html", "https://site/vitamin-k.html"),
+            ("https://site/teens/dose", "https://site/children/dose"),
+            ("guides/dose#adults", "guides/dose#children"),
+            ("/dose#adults", "/dose#children"),
+            ("tel:116", "tel:116116"),
+            ("/hepatitis-a.html", "/vitamin-k.html"),
+            ("/adult-dose", "/child-dose"),
+            ("/leaflet/2", "/leaflet/12"),
+            ("/g/hepatitis-a.html", "//site/vitamin-k.html>/g/vitamin-k.html"),
+            ("/g/leaflet%3Fid%3D12", "//site/leaflet?id=34>/g/leaflet%3Fid%3D34"),
+        ] {
+            let history = format!("5,/a release=50,{wrong} revert=5,/a");
+            assert!(!is_record_kept(&history, &format!("50,{}", repaired.replace('>', ">50,")), false), "{repaired}");
+        }
+    }
+
+    #[test]
+    fn every_form_of_a_mapped_link_is_recognized() {
+        for (stored, row) in [
+            ("/en/asthma", "/conditions/asthma/"),
+            ("/nhs-asthma.html", "https://site/asthma.html#top"),
+            ("/leaflet/12", "https://site/leaflet?id=12&from=x"),
+            ("/g/leaflet%3Fid%3D12", "https://site/leaflet?from=x&id=12"),
+            ("https://site/b/c?d#e", "../b/c?d#e"),
+            ("/g/b", "../"),
+            ("/nhs-asthma", "//site/guide-asthma>/en-asthma"),
+        ] {
+            let history = format!("5,/a release=50,{stored} revert=5,/a");
+            assert!(is_record_kept(&history, &format!("50,{}", row.replace('>', ">50,")), false), "{row}");
+        }
+    }
+
+    #[test]
+    fn a_value_is_split_at_the_start_of_its_style_elements() {
+        for text in ["<p>5</p>", "<style>a{}</style>5", "<!-- <style> -->5", "<a title='<style>'>5</a>"] {
+            for style in ["", "<style>a{}</style>", "<style>/* <style> */</style><style>/* <style> */</style>"] {
+                let value = ParsedValue::new(format!("{text}{style}").as_bytes(), Some(ValueFormat::Html));
+                assert_eq!([value.text, value.style], [text, style]);
+            }
+        }
+        assert_eq!(ParsedValue::new(b"5<!--<style>a{}</style>", Some(ValueFormat::Html)).text, "5<!--");
     }
 
     /// Shows the open bug F1150.

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use axum::http::HeaderMap;
-use axum::http::header::USER_AGENT;
-use tpir_protocol::declaration::{DeclarationChanges, RESTORES_DECLARATIONS_HEADER};
+use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER, compute_value_hash};
+use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, IMPORT_ID_HEADER};
 use tpir_search::INDEX_REVISION;
 use tpir_table::{MatrixId, Record};
 
@@ -45,12 +46,13 @@ pub async fn check_declarations(caller: &Caller, request: &Request) -> Result<Op
     Ok(Some(ErrorReply::new(ErrorCode::Forbidden, message)))
 }
 
-/// Returns whether `headers` are those of `tpir` 0.3.1 or earlier, which knows no declarations. It sends no `User-Agent`,
-/// and a random idempotency key of 16 bytes in hexadecimal.
+/// Returns whether `headers` are those of `tpir` 0.3.1 or earlier, which knows no declarations. It sends a random
+/// idempotency key of 16 bytes in hexadecimal, and no header that it does not need. Every HTTP/1.1 client adds `Host`.
 pub fn is_editor_without_declarations(headers: &HeaderMap) -> bool {
     let is_random_key = |key: &[u8]| key.len() == 32 && key.iter().all(u8::is_ascii_hexdigit);
-    !headers.contains_key(RESTORES_DECLARATIONS_HEADER)
-        && !headers.contains_key(USER_AGENT)
+    let standard_names = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE];
+    let api_names = [IDEMPOTENCY_KEY_HEADER, IMPORT_ID_HEADER, ALLOW_HISTORY_EXPIRY_HEADER];
+    headers.keys().all(|name| standard_names.contains(name) || api_names.contains(&name.as_str()))
         && headers.get(IDEMPOTENCY_KEY_HEADER).is_some_and(|key| is_random_key(key.as_bytes()))
 }
 
@@ -101,7 +103,8 @@ pub async fn restore_former_declarations(
                 value_hashes.remove(&key);
             }
         }
-        history.find_former_declarations(&value_hashes, read_record).map(Ok)
+        // The put of another program may be an ordinary edit, which must not undo `tpir declare`.
+        history.find_former_declarations(&value_hashes, !is_old_editor, read_record).map(Ok)
     };
     let result = if is_long_read {
         run_long_read(progress, || block_on_bulk_pool(read_history)).await?

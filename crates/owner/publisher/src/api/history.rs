@@ -107,7 +107,9 @@ pub async fn find_former_declarations(Extension(caller): Extension<Caller>, body
     let progress = history.progress.clone();
     let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
     let read_reply = move || {
-        Ok(FormerDeclarationsReply { declarations: history.find_former_declarations(&value_hashes, read_record)? })
+        Ok(FormerDeclarationsReply {
+            declarations: history.find_former_declarations(&value_hashes, false, read_record)?,
+        })
     };
     reply_with_progress(progress.clone(), run_long_read(progress, read_reply)).await
 }
