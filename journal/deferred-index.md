@@ -41,4 +41,4 @@ The policy, the relayout at the end, `searchable_version` and the flag for incom
 ## An index of an earlier revision
 
 Only a relayout adds a text to it, since a replica of 0.3.1 could not remove those postings again. Once an edit has left it incomplete, the leader starts that relayout at once, and allows
-missing operators if one is down or the relayout stalls. It still needs every publisher replica: one that is down may be of 0.3.1, could lead again, and nothing in that release refuses a newer index.
+missing operators if a mirror has had no receipt for 20 s. Allowing them once the relayout stalled dropped slow operators (F1158). It still needs every publisher replica: one that is down may be of 0.3.1, could lead again, and nothing in that release refuses a newer index.

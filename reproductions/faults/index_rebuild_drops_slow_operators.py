@@ -1,7 +1,7 @@
 """The automatic rebuild of a 0.3.1 index switches without two operators that are up and still downloading it.
 
 They then serve no current version, so the restart of any third operator stops lookups and edits, although six are reachable.
-`request_rebuild` in leader/backlog_indexing.rs sets `allow_missing_operators` once the distribution has lasted 15 s longer
+`request_rebuild` in leader/backlog_indexing.rs set `allow_missing_operators` once the distribution had lasted 15 s longer
 than the build. The control makes no edit before the rebuild, which then waits for all seven. It needs TPIR_0_3_1.
 """
 

@@ -29,6 +29,8 @@ const GRACE_PERIOD: Duration = Duration::from_secs(10);
 const MIN_FAST_LOAD_KEY_COUNT: u64 = 2000;
 /// A relayout is stalled once its phase has lasted this much longer than all its earlier phases.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A mirror is down after this long without a current receipt. One that downloads over a slow link has shorter gaps.
+const MIRROR_DOWN_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
@@ -58,6 +60,8 @@ struct BacklogIndexer<'a> {
     sweep_keys: Option<Vec<String>>,
     next_rebuild_at: Instant,
     rebuild_delay: Duration,
+    /// When each operator last had a current receipt, or else the start of the session.
+    receipt_times: Vec<Instant>,
 }
 
 /// Returns only if the store has failed.
@@ -70,6 +74,7 @@ pub async fn index_backlog(replica: &Arc<Replica>, session: &Session) -> Result<
         sweep_keys: None,
         next_rebuild_at: Instant::now(),
         rebuild_delay: MIN_RETRY_DELAY,
+        receipt_times: replica.source.get_receipt_versions().map(|_| Instant::now()).into(),
     };
     loop {
         let delay = indexer.run_step().await?;
@@ -121,6 +126,9 @@ impl BacklogIndexer<'_> {
             anyhow::Ok((view, backlog, is_outdated))
         };
         let ((view, backlog, is_outdated), now) = (run_blocking(read_state).await?, Instant::now());
+        for (time, version) in self.receipt_times.iter_mut().zip(self.replica.source.get_receipt_versions()) {
+            *time = version.map_or(*time, |_| now);
+        }
         let job = self.session.relayout.get_job();
         self.policy.record_state(backlog.unindexed_count, backlog.count_added_keys(), job, now);
         if !backlog.has_unqueued_records() {
@@ -180,11 +188,11 @@ impl BacklogIndexer<'_> {
     }
 
     /// Only a relayout adds an edited text to an index of another revision. It then waits neither for the end of an
-    /// import nor for an operator that is down.
+    /// import nor for an operator whose mirror is down. A slow download is no reason to switch, which would leave that
+    /// operator without a current version.
     async fn request_rebuild(&mut self, view: &View) {
-        let (replica, now, relayout) = (self.replica, Instant::now(), self.policy.relayout.as_ref());
-        let allow_missing_operators =
-            !replica.can_relayout() || relayout.is_some_and(|relayout| relayout.is_stalled(now));
+        let (replica, now) = (self.replica, Instant::now());
+        let allow_missing_operators = self.receipt_times.iter().any(|&time| now - time > MIRROR_DOWN_TIMEOUT);
         let request = match self.session.relayout.get_job().filter(|job| job.phase.is_running()) {
             Some(job) if job.is_automatic && allow_missing_operators => job.request,
             None if now >= self.next_rebuild_at => RelayoutRequest::default(),
