@@ -44,8 +44,6 @@ struct Activity {
     /// When bytes of an unfinished reply last arrived.
     transfer_at: Option<Duration>,
     head_latency: Option<Duration>,
-    /// That of the latest successful query.
-    query_latency: Option<Duration>,
     min_latency: Option<Duration>,
     /// The failures since the last reply, of which concurrent ones count once, and the time of the latest.
     failures: (u32, Duration),
@@ -181,7 +179,6 @@ impl Operators {
         match (&context.kind, reply) {
             (RequestKind::Head, _) => activity.head_latency = Some(now.saturating_sub(context.sent_at)),
             (RequestKind::Query { .. }, Reply::Success(_)) => {
-                activity.query_latency = Some(latency);
                 activity.answered_query_at = activity.answered_query_at.max(Some(context.sent_at));
                 if context.sent_at >= activity.avoided_until {
                     activity.avoidance_duration = Duration::ZERO;
@@ -320,11 +317,6 @@ impl Operators {
     /// Returns the third-lowest head latency, which two liars cannot move outside the honest operators' range.
     pub(super) fn estimate_head_latency(&self) -> Option<Duration> {
         select_third_lowest(|operator| self.get_activity(operator).head_latency)
-    }
-
-    /// Like [`Self::estimate_head_latency`], for queries.
-    pub(super) fn estimate_query_latency(&self) -> Option<Duration> {
-        select_third_lowest(|operator| self.get_activity(operator).query_latency)
     }
 
     /// Returns the latest time since which three operators, so one honest one, have sent part of a reply.

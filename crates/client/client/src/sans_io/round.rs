@@ -29,10 +29,6 @@ const OVERLOADED_EARLY_LATENCY_FACTOR: u32 = 5;
 const FIRST_REPLY_ROUND_TRIP_COUNT: u32 = 3;
 /// Two fast operators cannot make a round expect its third reply sooner.
 const MIN_EARLY_LATENCY: Duration = Duration::from_millis(160);
-/// A round without any reply counts as if a first one had taken this multiple of the session's earlier queries, and at least
-/// [`MIN_ASSUMED_LATENCY`]. A resend to all members is costly, so this is far above their usual variation.
-const ASSUMED_LATENCY_FACTOR: u32 = 2;
-const MIN_ASSUMED_LATENCY: Duration = Duration::from_millis(350);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -251,19 +247,14 @@ impl Round {
     }
 
     /// Returns the time that the round has shown a reply to take. Failures show it only once no operator is left to replace
-    /// a silent member. Until then, earlier queries stand in for it. Neither does while operators may be overloaded.
+    /// a silent member, and not while they may mean overload.
     fn measure_link_latency(&self, operators: &Operators, now: Duration) -> Option<Duration> {
         if !self.success_latencies.is_empty() {
             return Some(self.request_latency);
         }
-        if self.has_overload(operators, now) {
-            return None;
-        }
-        if self.list_failed().len() >= MAX_FAULT_COUNT {
-            return Some(self.failure_latency * FIRST_REPLY_ROUND_TRIP_COUNT);
-        }
-        let earlier_latency = operators.estimate_query_latency().filter(|_| self.purpose == Purpose::Answers)?;
-        Some(MIN_ASSUMED_LATENCY.max(earlier_latency * ASSUMED_LATENCY_FACTOR))
+        let lacks_spares = self.list_failed().len() >= MAX_FAULT_COUNT;
+        (lacks_spares && !self.has_overload(operators, now))
+            .then(|| self.failure_latency * FIRST_REPLY_ROUND_TRIP_COUNT)
     }
 
     /// Returns the time that an outstanding request should take, or `None` if nothing shows how slow the link is.

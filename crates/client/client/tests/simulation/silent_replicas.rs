@@ -1,11 +1,12 @@
 //! One replica of every operator drops all packets.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tpir_client::EndpointPolicy;
 use tpir_protocol::advice::Advice;
-use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH};
 
 use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
 use crate::failover::create_simulation;
@@ -189,7 +190,27 @@ fn reader_asks_no_further_endpoints_of_a_late_operator_while_others_are_overload
 }
 
 #[test]
-fn connected_reader_leaves_silent_replicas_within_a_second_if_all_of_its_queries_reach_them() {
+fn equal_delay_of_all_operators_causes_no_resend() {
+    for (seed, policy) in (0..6).zip(POLICIES.into_iter().cycle()) {
+        let (pause_time, query_count) = (START_TIME + Duration::from_secs(1), Cell::new(0));
+        let mut simulation = create_simulation(seed, 2, policy, |request| {
+            let response = respond_honestly(request);
+            if request.time < pause_time || request.path != QUERY_PATH {
+                return response;
+            }
+            query_count.set(query_count.get() + 1);
+            response.with_delay(Duration::from_secs(2))
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok());
+        simulation.now = pause_time;
+        assert!(simulation.run_lookup("key-1").result.is_ok());
+        assert_eq!(query_count.get(), 5, "{policy:?}, seed {seed}");
+    }
+}
+
+/// Asserts a known issue: such a round cannot be told from one that load delays.
+#[test]
+fn connected_reader_still_waits_ten_seconds_if_all_of_its_queries_reach_silent_replicas() {
     for (seed, policy) in (0..12).zip(POLICIES.into_iter().cycle()) {
         let (silence_time, mut silent_endpoints) = (START_TIME + Duration::from_secs(1), HashMap::new());
         let mut simulation = create_simulation(seed, 2, policy, |request| {
@@ -201,8 +222,8 @@ fn connected_reader_leaves_silent_replicas_within_a_second_if_all_of_its_queries
         assert!(simulation.run_lookup("key-1").result.is_ok());
         simulation.now = silence_time;
         let completion = simulation.run_lookup("key-1");
-        let is_quick = completion.result.is_ok() && completion.latency < Duration::from_secs(1);
-        assert!(is_quick && !simulation.has_repeated_share(), "{policy:?}, seed {seed}: {completion:?}");
+        let is_slow = completion.result.is_ok() && completion.latency >= Duration::from_secs(10);
+        assert!(is_slow && !simulation.has_repeated_share(), "{policy:?}, seed {seed}: {completion:?}");
     }
 }
 

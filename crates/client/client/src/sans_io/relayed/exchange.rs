@@ -14,7 +14,7 @@ use tpir_protocol::sealing::PadNonce;
 use tpir_protocol::{decode, encode};
 
 use super::relays::{Download, FailureCause, Relays};
-use super::request_status::{RequestOutcome, RequestStatus};
+use super::request_status::{RequestOutcome, RequestStatus, UploadGuard};
 use crate::sans_io::exchange::{ExchangeEvent, ExchangeEventKind, Progress};
 use crate::sans_io::rate_limit::parse_retry_after;
 use crate::sans_io::request::Request;
@@ -46,6 +46,7 @@ pub struct RelayExchange {
     /// Whether the request only prepares a later operation.
     is_preparatory: bool,
     reply_slot: Option<ReplySlot>,
+    _upload_guard: Option<UploadGuard>,
 }
 
 /// Receives the result of a query instead of its event, since no planner may exist yet.
@@ -124,7 +125,10 @@ impl RelayExchange {
             body: Some(encode(query).into()),
         };
         let purpose = Purpose::Query { attempt_id, members, answer_bytes, trust_revision };
-        Self::new(request, session, relay_index, purpose, timeout, now)
+        let exchange = Self::new(request, session, relay_index, purpose, timeout, now);
+        let guard =
+            session.lock().get_relays().relays[relay_index].pending_uploads.add_upload(exchange.status.upload_bytes);
+        Self { _upload_guard: Some(guard), ..exchange }
     }
 
     fn new(
@@ -147,6 +151,7 @@ impl RelayExchange {
             is_cancelled: false,
             is_preparatory: false,
             reply_slot: None,
+            _upload_guard: None,
         }
     }
 
@@ -176,8 +181,14 @@ impl RelayExchange {
 
     /// Like [`Self::record_bytes`], for bytes that may belong to a handshake or to another request.
     pub fn record_connection_bytes(&mut self, byte_count: u64, now: Duration) {
+        if byte_count == 0 {
+            return;
+        }
+        let mut session = self.session.lock();
+        let relay = &mut session.get_relays().relays[self.relay_index];
+        relay.connection_active_at = now;
         if self.progress[1].record_bytes(byte_count, now) {
-            self.session.lock().get_relays().relays[self.relay_index].progress_at = now;
+            relay.progress_at = now;
         }
     }
 

@@ -13,7 +13,7 @@ use tpir_table::{Hash, MatrixId};
 
 use super::keys::KeyCache;
 use super::offer::Offer;
-use super::request_status::RequestStatus;
+use super::request_status::{RequestStatus, UploadCounter};
 
 /// The least time between two probes of a relay that does not reply.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,6 +47,8 @@ pub(in crate::sans_io) struct Relays {
     outage_recorded_at: Duration,
     /// An estimate for the client's own link, which includes the transfer of a view.
     round_trip: Option<Duration>,
+    /// The lowest such estimate, which load on the client or the relay does not raise.
+    min_round_trip: Option<Duration>,
     /// The most recently used comes first.
     parts: VecDeque<(Hash, Bytes)>,
 }
@@ -60,6 +62,9 @@ pub(super) struct Relay {
     pub latest_view_request: Option<RequestStatus>,
     /// When bytes last arrived.
     pub progress_at: Duration,
+    /// Like `progress_at`, but a handshake's few bytes suffice.
+    pub connection_active_at: Duration,
+    pub pending_uploads: UploadCounter,
     /// When a view or the reply to a query last arrived. A part may come from the driver's cache.
     pub replied_at: Duration,
     /// When the latest request with such a reply was sent.
@@ -153,6 +158,7 @@ impl Relays {
             outage_checked_at: None,
             outage_recorded_at: Duration::ZERO,
             round_trip: None,
+            min_round_trip: None,
             parts: VecDeque::new(),
         }
     }
@@ -218,12 +224,18 @@ impl Relays {
         // A query also waits for the operators, so it can only correct the estimate after a late view.
         let limit = self.round_trip.filter(|_| !is_view).unwrap_or(MAX_ROUND_TRIP);
         self.round_trip = Some(latency.min(limit));
+        self.min_round_trip = Some(latency.min(self.min_round_trip.unwrap_or(MAX_ROUND_TRIP)));
         self.outage_checked_at.take_if(|_| is_view);
     }
 
     /// Returns zero before the first reply.
     pub(super) fn get_round_trip(&self) -> Duration {
         self.round_trip.unwrap_or_default()
+    }
+
+    /// Returns zero before the first reply.
+    pub(super) fn get_min_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
     }
 
     pub(super) fn record_verified_row(&mut self, relay_index: usize, now: Duration) {

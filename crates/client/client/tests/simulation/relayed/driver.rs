@@ -24,6 +24,9 @@ use crate::table::get_expected_record;
 
 thread_local!(pub static SEED: Cell<u64> = const { Cell::new(0) });
 
+/// A server's part of a TLS handshake with one small certificate.
+const HANDSHAKE_BYTES: u64 = 700;
+
 type Responder<'a> = Box<dyn FnMut(&RelayedRequest) -> Response + 'a>;
 
 pub struct TestClient<'a> {
@@ -45,6 +48,8 @@ pub struct TestClient<'a> {
     pub suspension: Range<Duration>,
     /// Whether the driver cancels its requests to relays before work on a key, as in a browser.
     pub cancels_relay_requests: bool,
+    /// If present, the driver reports the bytes of a handshake this long before each reply of a relay.
+    pub handshake_lead_time: Option<Duration>,
     wall_clock: Arc<Mutex<Duration>>,
     /// Each exchange is with the index of the concurrent lookup that has started it.
     replies: VecDeque<(Duration, (usize, AnyExchange), Response)>,
@@ -110,6 +115,7 @@ impl<'a> TestClient<'a> {
             wall_clock,
             suspension: Range::default(),
             cancels_relay_requests: false,
+            handshake_lead_time: None,
             replies: VecDeque::new(),
             lookup_index: 0,
         }
@@ -331,11 +337,26 @@ impl<'a> TestClient<'a> {
         if self.now < self.suspension.end && next_time >= self.suspension.start {
             return self.now = self.suspension.end;
         }
+        self.report_handshakes(next_time);
         let Some((time, exchange, response)) = self.replies.pop_front_if(|(time, ..)| *time <= wake_time) else {
             assert!(wake_time > self.now, "the planner would spin");
             return self.now = wake_time;
         };
         planner.handle_event(self.finish_exchange(time, exchange, response));
+    }
+
+    /// Reports the handshakes that end after `self.now` and no later than `end_time`.
+    fn report_handshakes(&mut self, end_time: Duration) {
+        let Some(lead_time) = self.handshake_lead_time else { return };
+        for (reply_time, (_, exchange), response) in &mut self.replies {
+            let time = reply_time.saturating_sub(lead_time);
+            if let AnyExchange::Relay(exchange) = exchange
+                && response.body.is_some()
+                && (self.now < time && time <= end_time)
+            {
+                exchange.record_connection_bytes(HANDSHAKE_BYTES, time);
+            }
+        }
     }
 
     fn finish_exchange(

@@ -156,3 +156,76 @@ fn queries_that_are_lost_twice_behind_a_balancer_still_take_five_seconds() {
     let results = client.run_concurrent_lookups(60, SECOND / 10);
     assert!(results.into_iter().map(Result::unwrap).max().unwrap() > SECOND * 5);
 }
+
+/// Returns whether a new reader goes direct if the first two relays that it asks are paused. A reply on a new connection takes
+/// three round trips of 0.6 s.
+fn is_distant_reader_direct(handshake_lead_time: Option<Duration>) -> bool {
+    let mut paused_indices = HashSet::new();
+    let mut client = TestClient::with_relays(&Model::new(), (3, true), |request, response| {
+        if paused_indices.len() < 2 {
+            paused_indices.insert(get_relay_index(request));
+        }
+        let is_paused = paused_indices.contains(&get_relay_index(request));
+        if is_paused { Response::SILENCE } else { response.with_delay(PHONE_LATENCY * 3) }
+    });
+    client.handshake_lead_time = handshake_lead_time;
+    client.run_lookup(&generate_key(1)).unwrap();
+    !client.direct_requests.is_empty()
+}
+
+#[test]
+fn a_probed_relay_has_not_failed_during_its_handshake() {
+    assert!(!is_distant_reader_direct(Some(PHONE_LATENCY)));
+}
+
+/// Asserts a known issue: only the native driver reports the bytes of a handshake.
+#[test]
+fn a_distant_reader_that_observes_no_handshake_still_skips_the_third_relay() {
+    assert!(is_distant_reader_direct(None));
+}
+
+/// Returns the numbers of relayed queries and of direct requests for 100 lookups. All queries share the uplink for `upload_time`,
+/// and a probe of their relay is queued behind them.
+fn count_requests_behind_uploads(upload_time: Duration) -> (usize, usize) {
+    let start_time = START_TIME + SECOND;
+    let mut busy_index = None;
+    let mut client = TestClient::with_relays(&Model::new(), (2, true), |request, response| {
+        let is_queued = *busy_index.get_or_insert(get_relay_index(request)) == get_relay_index(request)
+            && request.time >= start_time;
+        let queue_time =
+            if is_queued { (start_time + upload_time).saturating_sub(request.time) } else { Duration::ZERO };
+        response.with_delay(SECOND / 10 + queue_time)
+    });
+    client.load_metadata(MatrixId::Records);
+    client.now = start_time;
+    assert!(client.run_concurrent_lookups(100, Duration::ZERO).iter().all(Result::is_ok));
+    (client.list_queries().len(), client.direct_requests.len())
+}
+
+#[test]
+fn concurrent_uploads_on_a_slow_link_cause_no_second_query() {
+    assert_eq!(count_requests_behind_uploads(SECOND * 2), (100, 0));
+}
+
+/// Asserts a known issue: an upload shows no progress, so its allowance is bounded.
+#[test]
+fn concurrent_uploads_of_eight_seconds_are_still_repeated() {
+    assert!(count_requests_behind_uploads(SECOND * 8).0 > 100);
+}
+
+#[test]
+fn concurrent_uploads_on_a_fast_link_add_little_to_the_cost_of_paused_relays() {
+    let pause_time = START_TIME + SECOND;
+    for (paused_count, max_latency) in [(1, SECOND), (2, SECOND * 4)] {
+        let mut first_index = None;
+        let mut client = TestClient::with_relays(&Model::new(), (2, true), |request, response| {
+            let is_first = *first_index.get_or_insert(get_relay_index(request)) == get_relay_index(request);
+            let is_paused = request.time >= pause_time && (is_first || paused_count == 2);
+            if is_paused { Response::SILENCE } else { response.with_delay(Duration::from_millis(2)) }
+        });
+        client.load_metadata(MatrixId::Records);
+        client.now = pause_time;
+        let latency = client.run_concurrent_lookups(400, SECOND / 100).into_iter().map(Result::unwrap).max().unwrap();
+        assert!(latency < max_latency, "{paused_count} paused: {latency:?}");
+    }
+}

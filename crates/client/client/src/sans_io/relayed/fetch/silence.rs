@@ -23,6 +23,8 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 20;
 /// An upload shows no progress. It is given one round trip, or [`MIN_PROBE_DELAY`] if that is less, for each so many bytes.
 const UPLOAD_BYTES_PER_ROUND_TRIP: usize = 8 << 10;
+/// Bounds what the uploads of other operations add to the cost of a paused relay.
+const MAX_CONCURRENT_UPLOAD_TIME: Duration = Duration::from_secs(5);
 /// A request to a relay that answers later ones is lost after this long, unless the view reports slow operators.
 pub(super) const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -36,6 +38,9 @@ pub(super) struct Wait {
     stalled_since: Duration,
     /// The longest delay of a poll.
     max_poll_delay: Duration,
+    own_upload_ends_at: Duration,
+    /// The most bytes that other operations had outstanding at the relay, until [`MAX_PROBE_DELAY`] after `sent_at`.
+    concurrent_upload_bytes: usize,
 }
 
 impl Wait {
@@ -46,6 +51,7 @@ impl Wait {
 
     pub fn postpone_timers(&mut self, delay: Duration) {
         (self.silent_since, self.stalled_since) = (self.silent_since + delay, self.stalled_since + delay);
+        self.own_upload_ends_at += delay;
         self.max_poll_delay = self.max_poll_delay.max(delay);
     }
 }
@@ -62,8 +68,14 @@ impl RelayedFetch {
     ) -> Interruption {
         let relay_index = self.relay_index.expect("requests are awaited only at a selected relay");
         let (round_trip, relay) = (relays.get_round_trip(), &relays.relays[relay_index]);
-        let &Wait { sent_at, silent_since, stalled_since, max_poll_delay } =
-            self.update_wait(relay, requests, round_trip, now);
+        let wait = self.update_wait(relay, requests, round_trip, now);
+        let (sent_at, max_poll_delay) = (wait.sent_at, wait.max_poll_delay);
+        // Concurrent uploads share the link, and a probe of this relay is queued behind them, unlike that of another.
+        let is_found_silent = relay.is_found_silent_since(sent_at);
+        let shared_bytes = if is_found_silent { 0 } else { wait.concurrent_upload_bytes };
+        let shared_time = estimate_upload_time(shared_bytes, relays.get_min_round_trip());
+        let uploaded_at = wait.own_upload_ends_at + shared_time.min(MAX_CONCURRENT_UPLOAD_TIME);
+        let (silent_since, stalled_since) = (wait.silent_since.max(uploaded_at), wait.stalled_since.max(uploaded_at));
         let load = relay.view.as_ref().map_or(OperatorLoad::Light, |received| received.view.operator_load);
         let link_timeout = RELAYED_QUERY_TIMEOUT.min(round_trip * TIMEOUT_ROUND_TRIP_COUNT);
         let silence_timeout = MIN_SILENCE_TIMEOUT.max(link_timeout);
@@ -81,7 +93,7 @@ impl RelayedFetch {
             [probe_delay, hedge_delay, silence_timeout / 2, silence_timeout].map(|delay| silent_since + delay);
         let request_timeout = if load == OperatorLoad::Slow { RELAYED_QUERY_TIMEOUT } else { min_timeout };
         let lost_at = stalled_since + request_timeout.max(link_timeout);
-        let is_overdue = now >= hedges_at || relay.is_found_silent_since(sent_at);
+        let is_overdue = now >= hedges_at || is_found_silent;
 
         if !is_overdue && now >= lost_at {
             return Interruption::RequestLost { sent_at };
@@ -90,7 +102,12 @@ impl RelayedFetch {
         if is_overdue && let Some(index) = self.find_responsive_relay(relays, relay_index, silent_since, now) {
             return Interruption::Move(index);
         }
-        if now >= fails_at {
+        // A probed relay whose handshake has advanced gets as long again for its reply.
+        let probed_indices =
+            (0..self.records.len()).filter(|&index| index != relay_index && self.records[index].probe.is_some());
+        let handshake_time =
+            probed_indices.map(|index| relays.relays[index].connection_active_at).max().unwrap_or_default();
+        if now >= fails_at.max(handshake_time.min(fails_at) + silence_timeout / 2) {
             for index in 0..self.records.len() {
                 if self.records[index].probe.take().is_some() {
                     self.record_relay_failure(relays, index, FailureCause::Silent, now);
@@ -119,10 +136,20 @@ impl RelayedFetch {
         let sent_at = requests.iter().map(|request| request.sent_at).min().unwrap_or(now);
         self.progress.wait.take_if(|wait| wait.sent_at != sent_at);
         let wait = self.progress.wait.get_or_insert_with(|| {
-            let upload_bytes: usize = requests.iter().map(|request| request.upload_bytes).sum();
-            let since = now + round_trip.min(MIN_PROBE_DELAY) * (upload_bytes / UPLOAD_BYTES_PER_ROUND_TRIP) as u32;
-            Wait { sent_at, silent_since: since, stalled_since: since, max_poll_delay: Duration::ZERO }
+            let since = now + estimate_upload_time(sum_upload_bytes(requests), round_trip);
+            Wait {
+                sent_at,
+                silent_since: since,
+                stalled_since: since,
+                max_poll_delay: Duration::ZERO,
+                own_upload_ends_at: since,
+                concurrent_upload_bytes: 0,
+            }
         });
+        if now <= sent_at + MAX_PROBE_DELAY {
+            let byte_count = relay.pending_uploads.get_byte_count().saturating_sub(sum_upload_bytes(requests));
+            wait.concurrent_upload_bytes = wait.concurrent_upload_bytes.max(byte_count);
+        }
         wait.silent_since = wait.silent_since.max(relay.progress_at);
         let stall_times = requests.iter().map(|request| relay.compute_stall_time(request));
         wait.stalled_since = stall_times.fold(wait.stalled_since, Duration::max);
@@ -201,4 +228,12 @@ impl RelayedFetch {
         };
         self.records[relay_index].probe = Some(probe);
     }
+}
+
+fn sum_upload_bytes(requests: &[RequestStatus]) -> usize {
+    requests.iter().map(|request| request.upload_bytes).sum()
+}
+
+fn estimate_upload_time(byte_count: usize, round_trip: Duration) -> Duration {
+    round_trip.min(MIN_PROBE_DELAY) * (byte_count / UPLOAD_BYTES_PER_ROUND_TRIP) as u32
 }
