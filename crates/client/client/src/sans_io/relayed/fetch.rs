@@ -209,6 +209,7 @@ impl RelayedFetch {
         let deadline =
             self.compute_relay_deadline(state.get_relays(), timeout).unwrap_or(time.max(now + MAX_POLL_INTERVAL));
         if now >= deadline {
+            self.fail_silent_relays(state.get_relays(), timeout, now);
             self.handle_relay_fault(state.get_relays(), Interruption::RelayFailed(FailureCause::TooSlow), now);
         } else if time > now && self.outbox.is_empty() {
             return RelayedStep::WaitUntil(*self.wake_time.insert(time.min(deadline).min(now + MAX_POLL_INTERVAL)));

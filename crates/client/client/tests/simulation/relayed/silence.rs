@@ -72,6 +72,21 @@ fn a_fast_link_goes_direct_within_three_and_a_half_seconds_however_many_relays_p
 }
 
 #[test]
+fn with_a_short_timeout_paused_relays_delay_only_the_first_lookup() {
+    let (model, pause_time) = (Model::new(), START_TIME + SECOND);
+    for relay_count in [2, 3, 24] {
+        let mut client = TestClient::with_relays(&model, (relay_count, true), |request, response| {
+            if request.time < pause_time { response } else { Response::SILENCE }
+        });
+        client.reader.timeout = SECOND * 5;
+        client.load_metadata(MatrixId::Records);
+        client.now = pause_time;
+        let latencies = [1, 2].map(|index| client.run_lookup(&generate_key(index)).unwrap().1);
+        assert!(latencies[0] < SECOND * 3 && latencies[1] < SECOND / 2, "{relay_count} relays: {latencies:?}");
+    }
+}
+
+#[test]
 fn slow_operators_cause_no_second_query_and_no_second_connection() {
     let mut client = TestClient::with_relays(&Model::new(), (2, true), |request, response| {
         if request.body.is_some() { response.with_delay(Duration::from_millis(2400)) } else { response }

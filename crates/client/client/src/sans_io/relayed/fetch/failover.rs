@@ -38,6 +38,8 @@ pub(super) struct RelayRecord {
     pub available_at: Duration,
     /// The latest request for a view that was sent only to see whether the relay replies.
     pub probe: Option<RequestStatus>,
+    /// Since when the relay has had a `probe` outstanding.
+    pub probed_at: Duration,
     failed_request_count: u32,
     request_failed_at: Duration,
 }
@@ -144,11 +146,25 @@ impl RelayedFetch {
         let used_time = self.progress.started_at.saturating_sub(round_started_at);
         let duration = if relays.allows_direct_path {
             // The relays share half of the timeout. One that uses all of it must not leave the next without any.
-            (used_time + timeout / 6).max(timeout / 2).min(compute_relay_budget(timeout))
+            (used_time + compute_min_relay_time(timeout)).max(timeout / 2).min(compute_relay_budget(timeout))
         } else {
             self.has_other_candidate(index).then(|| used_time + timeout.saturating_sub(used_time) / 2)?
         };
         Some(round_started_at + duration)
+    }
+
+    /// Call it when the relay in use has reached its deadline. Another that has ignored probes for as long as it would be given
+    /// next has failed too. With a short `timeout`, the operation would otherwise run out of time before it records an outage.
+    pub(super) fn fail_silent_relays(&mut self, relays: &mut Relays, timeout: Duration, now: Duration) {
+        for index in 0..self.records.len() {
+            let (record, relay) = (&self.records[index], &relays.relays[index]);
+            let is_silent = record.probe.as_ref().is_some_and(RequestStatus::is_pending)
+                && now >= record.probed_at.max(relay.progress_at) + compute_min_relay_time(timeout);
+            if is_silent && self.relay_index != Some(index) {
+                self.records[index].probe = None;
+                self.record_relay_failure(relays, index, FailureCause::Silent, now);
+            }
+        }
     }
 
     fn has_other_candidate(&self, relay_index: usize) -> bool {
@@ -208,6 +224,11 @@ impl RelayedFetch {
         self.records[relay_index] = RelayRecord::default();
         self.progress = RelayProgress { started_at: now, ..RelayProgress::default() };
     }
+}
+
+/// Returns the part of `timeout` that a relay gets after another has used all of its own.
+fn compute_min_relay_time(timeout: Duration) -> Duration {
+    timeout / 6
 }
 
 /// Returns the part of `timeout` that all relays together may use. The rest is left for the direct path.

@@ -226,7 +226,10 @@ impl RelayedFetch {
             Some(request) if now < request.sent_at + MIN_PROBE_DELAY => return,
             _ => self.start_download(relays, relay_index, Download::View(None), requirements, now),
         };
-        self.records[relay_index].probe = Some(probe);
+        let record = &mut self.records[relay_index];
+        if record.probe.replace(probe).is_none() {
+            record.probed_at = now;
+        }
     }
 }
 
