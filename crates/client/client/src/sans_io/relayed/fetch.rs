@@ -32,6 +32,9 @@ const MAX_RENEWAL_COUNT: u32 = 4;
 /// A suspension shows as a late poll, so a waiting operation is polled at least this often.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A poll that is only this late has also read the replies that were due. Such delays must not add up over many polls.
+const MAX_ORDINARY_POLL_DELAY: Duration = Duration::from_millis(100);
+
 /// What the planner does before it polls again.
 pub(in crate::sans_io) enum RelayedStep {
     WaitUntil(Duration),
@@ -195,12 +198,13 @@ impl RelayedFetch {
     }
 
     /// Time in which the client was suspended, lacked CPU time or did other work is no relay's fault.
-    fn postpone_timers(&mut self, delay: Duration) {
+    fn postpone_timers(&mut self, poll_delay: Duration) {
+        let delay = if poll_delay > MAX_ORDINARY_POLL_DELAY { poll_delay } else { Duration::ZERO };
         let RelayProgress { started_at, unusable_view, wait, .. } = &mut self.progress;
         *started_at += delay;
         self.round_started_at.iter_mut().for_each(|time| *time += delay);
         unusable_view.iter_mut().for_each(|(since, due_at)| (*since, *due_at) = (*since + delay, *due_at + delay));
-        wait.iter_mut().for_each(|wait| wait.postpone_timers(delay));
+        wait.iter_mut().for_each(|wait| wait.postpone_timers(delay, poll_delay));
     }
 
     fn wait_until(&mut self, time: Duration, timeout: Duration, now: Duration) -> RelayedStep {

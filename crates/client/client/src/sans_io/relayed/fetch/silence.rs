@@ -49,10 +49,10 @@ impl Wait {
         (now >= self.stalled_since + MIN_REQUEST_TIMEOUT).then_some(self.sent_at)
     }
 
-    pub fn postpone_timers(&mut self, delay: Duration) {
+    pub fn postpone_timers(&mut self, delay: Duration, poll_delay: Duration) {
         (self.silent_since, self.stalled_since) = (self.silent_since + delay, self.stalled_since + delay);
         self.own_upload_ends_at += delay;
-        self.max_poll_delay = self.max_poll_delay.max(delay);
+        self.max_poll_delay = self.max_poll_delay.max(poll_delay);
     }
 }
 
