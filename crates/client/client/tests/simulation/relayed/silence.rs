@@ -78,7 +78,7 @@ fn with_a_short_timeout_paused_relays_delay_only_the_first_lookup() {
         let mut client = TestClient::with_relays(&model, (relay_count, true), |request, response| {
             if request.time < pause_time { response } else { Response::SILENCE }
         });
-        client.reader.timeout = SECOND * 5;
+        (client.reader.timeout, client.wake_delay) = (SECOND * 5, Duration::from_millis(10));
         client.load_metadata(MatrixId::Records);
         client.now = pause_time;
         let latencies = [1, 2].map(|index| client.run_lookup(&generate_key(index)).unwrap().1);
