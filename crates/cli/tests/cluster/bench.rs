@@ -31,7 +31,8 @@ fn bench_checks_every_answer_and_restores_the_table() {
     for field in ["lookups", "p50_ms", "p99_ms", "p999_ms", "bytes_up", "bytes_down", "audited"] {
         assert!(report[field].as_f64() > Some(0.0), "{field} in {report}");
     }
-    assert!(report["cold"]["bytes_up"].as_u64() > report["warm"]["bytes_up"].as_u64());
+    // Both kinds upload nearly the same, so a few repeated queries would decide a comparison of `bytes_up`.
+    assert!(report["cold"]["bytes_down"].as_u64() > report["warm"]["bytes_down"].as_u64(), "{report}");
     assert_eq!(fixture.run_json_command("check history.gz"), report);
     assert_eq!(export_records(&fixture), records);
 
