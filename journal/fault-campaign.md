@@ -491,3 +491,51 @@ The candidate then ran for twelve minutes on all 32 vCPUs, with nothing else on 
 | Relayed 101 | 9% | 0.25 s | 52 slow answers. This seed failed before too (K18) |
 
 These failures stand until a host with dedicated cores has run them. They do show that a client which is starved of CPU time lets lookups time out, instead of refusing the excess (K151).
+
+## After release 0.4.0
+
+One schedule ran at a time on eight vCPUs, with unchanged seeds, rate and limits. Compilers and other clusters used the host's other cores, and during the last four runs those eight too. The seeds that had failed on 0.4.0 ran first.
+
+| Build | Path and seed | Result | Stolen |
+|---|---|---|---|
+| 0.4.0 with K151's fix | relayed 6 | Passed | 8.7% |
+| 0.4.0 with K151's fix | relayed 8 | Passed | 5.6% |
+| 0.4.0 with K151's fix | relayed 18 | Passed | 3.0% |
+| 0.4.0 with K151's fix | relayed 20 | Passed | 6.8% |
+| 0.4.0 with K151's fix | relayed 27 | Passed | 10.1% |
+| 0.4.0 with K151's fix | relayed 52 | Passed | 14.2% |
+| 0.4.0 with K151's fix | relayed 60 | Passed | 20.7% |
+| 0.4.0 with K151's fix | relayed 73 | Passed | 9.0% |
+| 0.4.0 with K151's fix | relayed 80 | Passed | 4.2% |
+| 0.4.0 with K151's fix | relayed 82 | Passed | 2.0% |
+| 0.4.0 with K151's fix | relayed 86 | Passed | 4.2% |
+| 0.4.0 with K151's fix | relayed 94 | Passed | 2.6% |
+| 0.4.0 with K151's fix | relayed 96 | Passed | 0.6% |
+| 0.4.0 with K151's fix | relayed 100 | Passed | 13.7% |
+| 0.4.0 with K151's fix | relayed 101 | Passed | 4.8% |
+| 0.4.0 with K151's fix | relayed 131 | Passed | 2.4% |
+| 0.4.0 with K151's fix | relayed 140 | Passed | 19.0% |
+| 0.4.0 with K151's fix | relayed 141 | Passed | 8.8% |
+| 0.4.0 with K151's fix | relayed 142 | Passed | 9.1% |
+| 0.4.0 with K151's fix | relayed 144 | Passed | 0.5% |
+| 0.4.0 with K151's fix | relayed 150 | Passed | 0.3% |
+| 0.4.0 with K151's fix | relayed 151 | Passed | 0.6% |
+| 0.4.0 with K151's fix | relayed 153 | Passed | 1.3% |
+| 0.4.0 with K151's fix | direct 29 | Passed | 1.9% |
+| 0.4.0 with K151's fix | direct 39 | Passed | 0.9% |
+| 0.4.0 with K151's fix | direct 61 | Passed | 2.1% |
+| 0.4.0 with K151's fix | direct 81 | Passed | 2.6% |
+| 0.4.0 with K151's fix | direct 94 | Passed | 3.5% |
+| 0.4.0 with K151's fix | direct 132 | Passed | 21.3% |
+| 0.4.0 with K151's fix | direct 2 | **Failed** | 31.6% |
+| 0.4.0 with K151's fix | direct 7 | Passed | 45.9% |
+| 0.4.0 with K151's fix | direct 9 | **Failed** | 56.2% |
+| 6a434e1b | relayed 141 | **Failed** | 2.8% |
+| 6a434e1b | relayed 150 | **Failed** | 0.7% |
+| 079034f7 | relayed 141 | Passed | 10.6% |
+| 079034f7 | relayed 150 | Passed | 7.0% |
+
+Every relayed seed that had failed passed with K151's fix alone, some with a fifth of the CPU time stolen. The diagnosis of 0.4.0, which blamed the host, was therefore wrong for them.
+Direct seeds 2 and 9 are [F1275](bugs/F1275-slow-direct-lookups-on-starved-host.md). The failures of 6a434e1b were [F1274](bugs/F1274-paused-relays-exceed-short-timeout.md), which the new rules for relays had caused.
+
+Not run: direct seed 18, every seed that had not failed before, all but two seeds on the final client, the overload harness and the random checkers' campaign.

@@ -20,4 +20,4 @@ themselves, which is a small and nearly constant amount of work, and use those i
 
 ## Tests
 
-`crates/client/client/tests/simulation/late_results.rs` and `web/test/late-results.test.ts`.
+`crates/client/client/tests/simulation/late_results.rs` and `web/test/late-results.test.ts`. No test yet makes a result late in the bindings.

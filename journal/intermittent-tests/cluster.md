@@ -58,3 +58,8 @@ The two tests with any two operators killed make 55,000 lookups and allow no `de
 | Ports from 7700 | The web tests, the bindings and one Rust test let `tpir cluster up` choose. It takes only a range that is wholly free, and none of them restarts a stopped cluster |
 | The target directory | Later stages run `cargo test` with the first build's features, so they replace no file |
 | Installed packages | Only one stage installs at a time |
+
+## `bench_checks_every_answer_and_restores_the_table`
+
+It failed once in 22 runs, on its assertion that cold lookups upload more than warm ones. The two means are 6,240 and 6,052 bytes, in 0.4.0 too, so three repeated queries among about 72 warm lookups reverse them. Two liars and no
+warm-up cause about that many. The test now compares the downloads, which were 23,017 and 3,979 bytes. A second model has not yet checked that replacement.
