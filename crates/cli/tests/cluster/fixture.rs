@@ -8,7 +8,7 @@ use std::process::{Child, Command, Output};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
-use tpir_client::{Client, ClientConfig};
+use tpir_client::{Client, ClientConfig, Outcome, Refusal};
 use tpir_deploy::Role;
 use tpir_deploy::local::{Cluster, Process};
 use tpir_fixtures::files::read_files;
@@ -224,4 +224,12 @@ pub fn sum_metric(process: &Process, name: &str, label: &str) -> f64 {
     let text = fetch_http(get_metrics_address(process), "/metrics").unwrap().into_body();
     let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name) && line.contains(label));
     samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+/// Looks `key` up as a reader's program should: a busy host can preempt the decoding, and that result needs no second query.
+pub async fn get_outcome(client: &Client, key: &str, min_version: u64) -> Result<Outcome, Refusal> {
+    match client.get_with_min_version(key, min_version).await {
+        Err(Refusal { late_result: Some(late_result), .. }) => client.wait_for_record(&late_result).await,
+        result => result,
+    }
 }

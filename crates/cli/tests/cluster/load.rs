@@ -50,7 +50,7 @@ pub fn run_under_load(fixture: &Fixture, procedure: impl FnOnce()) {
     // The audits read from the publisher. The operators must serve the same.
     let client = fixture.create_client();
     for audit in &history.audits {
-        let outcome = runtime.block_on(client.get_with_min_version(&audit.key, audit.version)).unwrap();
+        let outcome = runtime.block_on(crate::fixture::get_outcome(&client, &audit.key, audit.version)).unwrap();
         assert_eq!(outcome.record().map(|record| Digest::from_value(&record.value)), audit.content, "{audit:?}");
     }
 }

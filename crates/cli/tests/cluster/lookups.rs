@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 use tpir_client::ClientConfig;
 use tpir_fixtures::wait_until;
 
-use crate::fixture::{ChildGuard, Fixture};
+use crate::fixture::{ChildGuard, Fixture, get_outcome};
 
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
 
@@ -138,7 +138,7 @@ fn assert_records(fixture: &Fixture, records: &[KeyValue]) {
     let lookups =
         futures::stream::iter(records).for_each_concurrent(CONCURRENT_LOOKUP_COUNT, async |(key, expected)| {
             assert_eq!(
-                client.get(key).await.unwrap().record().map(|record| &record.value),
+                get_outcome(&client, key, 0).await.unwrap().record().map(|record| &record.value),
                 Some(expected),
                 "key {key}"
             );
