@@ -62,10 +62,10 @@ The two tests with any two operators killed make 55,000 lookups and allow no `de
 ## `bench_checks_every_answer_and_restores_the_table`
 
 It failed once in 22 runs, on its assertion that cold lookups upload more than warm ones. The two means are 6,240 and 6,052 bytes, in 0.4.0 too, so three repeated queries among about 72 warm lookups reverse them. Two liars and no
-warm-up cause about that many. The test now compares the downloads, which were 23,017 and 3,979 bytes. A second model has not yet checked that replacement.
+warm-up cause about that many. The test now compares the downloads, which were 23,017 and 3,979 bytes. A second model accepted that replacement.
 
 ## `generated_records_come_back_with_any_two_operators_killed`
 
 It failed once in three runs of the whole suite, because one of its 6,700 lookups was refused as `decoding_timed_out` beside ten other clusters. That is K26, which has no fix. The refusal had a late result, so the
-operators had answered and the row had verified. The test now takes that result, as the client's documents advise, and still fails on any other refusal or a wrong value. So do the audits after a load.
+operators had answered and the row had verified. The test now takes that result, as the client's documents advise, and still fails on any other refusal or a wrong value. So do the audits after a load. A second model rejected the first form, which accepted any number of late results, and named the limit that it now has: the fault harness's five, plus one in 20,000.
 Whether K151's batches make such a miss likelier has not been measured. The campaign's 36 schedules had one.

@@ -33,6 +33,7 @@ fn bench_checks_every_answer_and_restores_the_table() {
     }
     // Both kinds upload nearly the same, so a few repeated queries would decide a comparison of `bytes_up`.
     assert!(report["cold"]["bytes_down"].as_u64() > report["warm"]["bytes_down"].as_u64(), "{report}");
+    assert!(["cold", "warm"].iter().all(|kind| report[kind]["bytes_up"].as_u64() > Some(0)), "{report}");
     assert_eq!(fixture.run_json_command("check history.gz"), report);
     assert_eq!(export_records(&fixture), records);
 

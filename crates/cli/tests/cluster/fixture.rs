@@ -1,5 +1,6 @@
 //! A temporary directory in which `tpir` runs. A cluster in it is stopped on drop.
 
+use std::cell::Cell;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -227,9 +228,19 @@ pub fn sum_metric(process: &Process, name: &str, label: &str) -> f64 {
 }
 
 /// Looks `key` up as a reader's program should: a busy host can preempt the decoding, and that result needs no second query.
+///
+/// The calling thread, which is that of one test, may have as many late results as a fault schedule.
 pub async fn get_outcome(client: &Client, key: &str, min_version: u64) -> Result<Outcome, Refusal> {
+    thread_local!(static LOOKUP_COUNT: Cell<usize> = const { Cell::new(0) });
+    thread_local!(static LATE_COUNT: Cell<usize> = const { Cell::new(0) });
+    LOOKUP_COUNT.set(LOOKUP_COUNT.get() + 1);
     match client.get_with_min_version(key, min_version).await {
-        Err(Refusal { late_result: Some(late_result), .. }) => client.wait_for_record(&late_result).await,
+        Err(Refusal { late_result: Some(late_result), .. }) => {
+            LATE_COUNT.set(LATE_COUNT.get() + 1);
+            let (late_count, lookup_count) = (LATE_COUNT.get(), LOOKUP_COUNT.get());
+            assert!(late_count <= 5 + lookup_count / 20_000, "{late_count} of {lookup_count} lookups were late");
+            client.wait_for_record(&late_result).await
+        }
         result => result,
     }
 }
