@@ -1,6 +1,10 @@
 //! Software prefetching, spread evenly over the computation so that DRAM transfers overlap it.
 
-use crate::{band::Band, buffer::CACHE_LINE_BYTES, instruction_set::prefetch_line};
+use crate::{
+    band::Band,
+    buffer::CACHE_LINE_BYTES,
+    instruction_set::{prefetch_distant_line, prefetch_line},
+};
 
 /// Covers the latency of DRAM at the bandwidth of one core.
 const MIN_DISTANCE: usize = 8192;
@@ -28,7 +32,7 @@ impl BandPrefetcher {
     #[inline(always)]
     pub(crate) fn prefetch_next(&mut self, line_count: usize) {
         for line_index in 0..line_count {
-            prefetch_line(self.address.wrapping_add(line_index * CACHE_LINE_BYTES));
+            prefetch_distant_line(self.address.wrapping_add(line_index * CACHE_LINE_BYTES));
         }
         self.address = self.address.wrapping_add(self.stride);
     }

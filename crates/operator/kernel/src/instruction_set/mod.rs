@@ -97,3 +97,16 @@ pub(crate) fn prefetch_line(address: *const u8) {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
     }
 }
+
+/// Like [`prefetch_line`], but on x86-64 only into the L2 cache. A request from DRAM into the L1 cache holds one of that
+/// cache's few miss buffers, which the scan's reads from the L2 cache need. See `journal/kernel-blocking.md`.
+#[inline(always)]
+pub(crate) fn prefetch_distant_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch never faults or changes memory.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch_line(address);
+}
