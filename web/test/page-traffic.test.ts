@@ -29,7 +29,8 @@ const MAX_IDLE_MS = 1200;
 /** The main thread may make only these, without which there is no lookup. */
 const MAIN_THREAD_PATHS = ["/lookup", "/main"];
 const FILLER = Buffer.alloc(64 << 10);
-const CONCURRENT_VISIT_COUNT = 2;
+/** The undisturbed visit has these, in an order that depends on the host. */
+const EXPECTED_PATH_PREFIXES = ["/renderer.", "/deferred.", "/search.", PART_PATH_PREFIX + DECOY_HASHES[1]];
 
 /** Also submits the search, and repeats it if a busy host has refused it, so that the test evaluates nothing in a blocked page. */
 const BLOCKING_SCRIPT = `
@@ -47,6 +48,13 @@ const BLOCKING_SCRIPT = `
 
 /** "delayed" sends nothing until the drawing. "open" sends the headers and one byte. */
 type Interference = "delayed" | "open";
+
+interface Target {
+  name: string;
+  interference: Interference;
+  /** Sorted. */
+  expectedNames: string[];
+}
 
 /** Omits the hashes, which change, except those of the decoys. */
 function nameRequest({ method, path }: OriginRequest): string {
@@ -70,7 +78,8 @@ function sendEndlessBody({ response }: OriginRequest): void {
   filler.pipe(response);
 }
 
-describe("the page's traffic during a drawing", () => {
+// The browsers run concurrently, each with one visit at a time.
+describe("the page's traffic during a drawing", { concurrency: true }, () => {
   const site = useRelayedSite();
 
   /** Returns the names of the visit's requests. It interferes with the first request that has `target.name`. */
@@ -78,9 +87,23 @@ describe("the page's traffic during a drawing", () => {
     context: TestContext,
     browser: Browser,
     fragment: string,
-    target?: { name: string; interference: Interference; expectedNames: string[] },
+    target?: Target,
   ): Promise<string[]> {
     const visit = await Visit.create(context, site, browser);
+    try {
+      const names = await checkVisit(visit, browser, fragment, target);
+      if (target) assert.deepEqual(names, target.expectedNames);
+      return names;
+    } catch (cause) {
+      const requests = visit.requests.map(
+        (request) => `${nameRequest(request)} ${request.isClosed ? request.response.statusCode : "is open"}`,
+      );
+      const visitName = target ? `with ${target.name} ${target.interference}` : "without interference";
+      throw new Error(`the visit ${visitName} has failed after these requests: ${requests.join(", ")}`, { cause });
+    }
+  }
+
+  async function checkVisit(visit: Visit, browser: Browser, fragment: string, target?: Target): Promise<string[]> {
     const isDrawing = (): boolean => visit.listRequests(DRAWING_PATH).length > 0;
     const listRequests = (): OriginRequest[] => visit.requests.filter(({ path }) => path !== DRAWING_PATH);
     // Firefox often stops reading a cancelled stream without resetting it, also with an idle main thread.
@@ -109,19 +132,22 @@ describe("the page's traffic during a drawing", () => {
       ...(target?.expectedNames ?? []).filter((name) => !listRequests().map(nameRequest).includes(name)),
     ];
     await waitUntil(() => listUnfinishedNames().length === 0).catch(() => {
-      assert.fail(`with ${target?.name} ${target?.interference}, these wait for the drawing: ${listUnfinishedNames()}`);
+      assert.fail(`these wait for the drawing: ${listUnfinishedNames()}`);
     });
     visit.listRequests(DRAWING_PATH)[0]?.response.writeHead(204).end();
     await visit.reader.waitUntil('document.readyState === "complete"');
     // The undisturbed visit shows which requests there are, including any that follow the drawing.
-    if (!target) await waitUntil(() => visit.listRequests("/renderer.").length > 0).then(() => sleep(MAX_IDLE_MS));
+    if (!target) {
+      await waitUntil(() => EXPECTED_PATH_PREFIXES.every((prefix) => visit.listRequests(prefix).length > 0));
+      await sleep(MAX_IDLE_MS);
+    }
     const mainThreadPaths = await visit.reader.page.evaluate(`performance.getEntriesByType("resource")
       .filter(({ name }) => name.startsWith("http")).map(({ name }) => new URL(name).pathname.split(".")[0])`);
     assert.deepEqual((mainThreadPaths as string[]).filter((path) => path !== DRAWING_PATH).sort(), MAIN_THREAD_PATHS);
     assert.deepEqual(visit.reader.errors, []);
     await visit.close();
     // A client whose view has failed or aged asks for one of these.
-    return [...new Set(listRequests().map(nameRequest))].filter((name) => !name.includes(`${VIEW_PATH}/`));
+    return [...new Set(listRequests().map(nameRequest))].filter((name) => !name.includes(`${VIEW_PATH}/`)).sort();
   }
 
   describeWithBrowsers((getBrowser) => {
@@ -131,15 +157,9 @@ describe("the page's traffic during a drawing", () => {
     ] as const) {
       test(`does not follow the drawing of a ${visitName}, whichever reply is ${interference}`, async (context) => {
         const expectedNames = await runVisit(context, getBrowser(), fragment);
-        assert.ok(expectedNames.includes(`GET ${PART_PATH_PREFIX}${DECOY_HASHES[1]}`), String(expectedNames));
-        const targets = expectedNames.map((name) => ({ name, interference, expectedNames }));
-        const runTargets = async (): Promise<void> => {
-          for (let target = targets.pop(); target; target = targets.pop()) {
-            const names = await runVisit(context, getBrowser(), fragment, target);
-            assert.deepEqual(names.sort(), expectedNames.toSorted());
-          }
-        };
-        await Promise.all(Array.from({ length: CONCURRENT_VISIT_COUNT }, runTargets));
+        for (const name of expectedNames) {
+          await runVisit(context, getBrowser(), fragment, { name, interference, expectedNames });
+        }
       });
     }
 

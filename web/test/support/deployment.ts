@@ -104,10 +104,13 @@ export function describeInBrowsers(
   }
 }
 
-/** Defines one suite for each browser, which accepts the tests' certificate. The tests open their own tabs. */
+/**
+ * Defines one suite for each browser, which accepts the tests' certificate. The tests open their own tabs, and run one at
+ * a time, because Firefox fails to open a tab while the selected one is closing.
+ */
 export function describeWithBrowsers(defineTests: (getBrowser: () => Browser, browserName: BrowserName) => void): void {
   for (const browserName of BROWSER_NAMES) {
-    describe(`in ${browserName}`, () => {
+    describe(`in ${browserName}`, { concurrency: 1 }, () => {
       let browser: Browser;
       before(async () => {
         browser = await launchBrowser(browserName, { acceptsTestCertificate: true });

@@ -87,6 +87,7 @@ export class Visit {
       site.certificate,
       true,
     );
+    context.after(server.stop);
     visit.url = server.url;
     visit.reader = await Reader.openTab(await browser.createBrowserContext());
     let closing: Promise<void> | undefined;
