@@ -78,3 +78,52 @@ fn a_repeated_import_ends_only_once_the_titles_of_its_killed_run_are_searchable(
     fixture.get_value("asthma-1234", version.as_u64().unwrap());
     assert!(run_search(&fixture, "number1234").0.contains(&"asthma-1234".into()));
 }
+
+#[test]
+fn a_deferred_text_is_indexed_with_two_operators_down_and_no_search_lists_its_former_record() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.kill_operators(&[6, 7]);
+    let (client, runtime) = (create_editor(&fixture), tokio::runtime::Runtime::new().unwrap());
+    let write_texts = |text: &str, defer_index| {
+        let create_put = |key| Operation { defer_index, ..Operation::put(key, Some("Bites".into()), text.into()) };
+        let operations = ["corrected", "deleted", "unchanged"].map(create_put).into();
+        runtime.block_on(client.apply_edits(&EditRequest { operations }, None)).unwrap().version
+    };
+    write_texts("quokka platypus", false);
+    let deferred_version = write_texts("wombat platypus", true);
+    run_editor(&fixture, "put corrected --value numbat");
+    // This raises the reader's floor.
+    fixture.get_value("unchanged", run_editor(&fixture, "delete deleted")["version"].as_u64().unwrap());
+    let expected: [&[&str]; 3] = [&[], &["unchanged"], &["corrected", "unchanged"]];
+    assert_eq!(["quokka", "platypus", "bites"].map(|term| run_search(&fixture, term).0), expected);
+    wait_until("searches find the new text", || run_search(&fixture, "wombat").0 == ["unchanged"]);
+    assert_eq!(run_search(&fixture, "numbat").0, ["corrected"]);
+    assert!(runtime.block_on(client.get_table_info()).unwrap().searchable_version >= Some(deferred_version));
+}
+
+#[test]
+fn a_release_of_many_texts_ends_with_a_relayout_that_makes_them_searchable() {
+    let fixture = Fixture::new();
+    let create_text = |index: usize, word: &str| {
+        format!(
+            "{} See a doctor if the wound {index} swells or stays red.",
+            if index == 1234 { word } else { &word[..1] }
+        )
+    };
+    let write_guides = |word: &str| {
+        let rows = (0..2500).map(|index| format!("guides/{index},Bite {index},{}\n", create_text(index, word)));
+        fixture.write_file("guides.csv", format!("key,title,value\n{}", String::from_iter(rows)));
+    };
+    write_guides("quokka");
+    fixture.start_cluster("--import guides.csv");
+    wait_until_relayout_is_possible(&fixture);
+    write_guides("wombat");
+    let output = fixture.create_command("import guides.csv --json --config editor.toml").output().unwrap();
+    let messages = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && messages.contains("new layout"), "{messages}");
+    let version = serde_json::from_slice::<Value>(&output.stdout).unwrap()["version"].as_u64().unwrap();
+    assert_eq!(fixture.get_value("guides/7", version), create_text(7, "wombat").as_bytes());
+    let expected: [&[&str]; 2] = [&[], &["guides/1234"]];
+    assert_eq!(["quokka", "wombat"].map(|term| run_search(&fixture, term).0), expected);
+    assert_eq!(run_editor(&fixture, "import guides.csv --dry-run")["unchanged"], 2500);
+}

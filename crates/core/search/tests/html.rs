@@ -38,7 +38,7 @@ fn character_references_are_decoded_only_in_the_title_of_html() {
     let mut index = MemoryIndex::build(std::slice::from_ref(&text));
     assert_eq!(list_titles(&index, "age"), [title]);
 
-    index.apply_changes(&[RecordChange { old_record: Some(&text), new_record: Some(&html) }]);
+    index.apply_changes(&[RecordChange::new(Some(&text), Some(&html))]);
     assert_eq!([list_titles(&index, "age"), list_titles(&index, "meniere")], [[decoded]; 2]);
     assert!(!index.run_search("meniere age <12 or >65").is_approximate && list_titles(&index, "amp").is_empty());
     index.delete_records(std::slice::from_ref(&html));

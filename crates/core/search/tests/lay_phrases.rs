@@ -65,7 +65,7 @@ fn edits_remove_the_postings_of_lay_phrases() {
     let records = create_guides();
     for mut index in create_indexes(&records) {
         let edited = create_guide("Stroke", "lopsided face");
-        index.apply_changes(&[RecordChange { old_record: Some(&records[0]), new_record: Some(&edited) }]);
+        index.apply_changes(&[RecordChange::new(Some(&records[0]), Some(&edited))]);
         assert!(list_titles(&index, "drooping").is_empty());
         assert_eq!(list_titles(&index, "lopsided"), ["Stroke"]);
         index.delete_records(&[edited]);

@@ -57,7 +57,7 @@ fn common_words_find_their_titles_before_and_after_edits() {
         }
         let replacements = Vec::from_iter((0..500).map(|key_index| generate_record(rng, key_index)));
         let changes = records.iter().zip(&replacements);
-        let changes = changes.map(|(old, new)| RecordChange { old_record: Some(old), new_record: Some(new) });
+        let changes = changes.map(|(old, new)| RecordChange::new(Some(old), Some(new)));
         index.apply_changes(&Vec::from_iter(changes));
         records.splice(..500, replacements);
     }

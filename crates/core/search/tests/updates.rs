@@ -52,8 +52,7 @@ fn results_are_current_and_exhaustive_when_they_claim_it() {
                     false => (table.insert(record.key.clone(), record.clone()), Some(record)),
                 });
             }
-            let changes =
-                pairs.iter().map(|(old, new)| RecordChange { old_record: old.as_ref(), new_record: new.as_ref() });
+            let changes = pairs.iter().map(|(old, new)| RecordChange::new(old.as_ref(), new.as_ref()));
             index.apply_changes(&changes.collect::<Vec<_>>());
             for _ in 0..25 {
                 let term = generate_text(rng, 2);
@@ -96,9 +95,8 @@ fn table_without_titles_has_no_index() {
 fn edit_rewrites_only_lists_whose_postings_change() {
     let old_record = create_record("a", "Acne", "Pimples form in 2 weeks.");
     let mut index = MemoryIndex::build(std::slice::from_ref(&old_record));
-    let mut count_edits = |old_record, new_record| {
-        index.apply_changes(&[RecordChange { old_record: Some(old_record), new_record: Some(new_record) }]).len()
-    };
+    let mut count_edits =
+        |old_record, new_record| index.apply_changes(&[RecordChange::new(Some(old_record), Some(new_record))]).len();
     let renumbered = create_record("a", "Acne", "Pimples form in 3 weeks!");
     assert_eq!(count_edits(&old_record, &renumbered), 0);
     let reworded = create_record("a", "Acne", "Zits form in 3 weeks!");
@@ -166,13 +164,52 @@ fn a_cache_of_an_earlier_state_does_not_change_an_update() {
     let (mut index, cache) = (MemoryIndex::build(&records), UpdateCache::default());
     // Some of the intervening edits change a record of the update, and the others only its lists.
     for key_index in 95..105 {
-        let create_change = |(old, new)| RecordChange { old_record: Some(old), new_record: Some(new) };
+        let create_change = |(old, new)| RecordChange::new(Some(old), Some(new));
         let changes = Vec::from_iter(records.iter().zip(&new_records).map(create_change));
         let read_value = |key: &[u8]| Ok::<_, IndexError>(index.values.get(key).cloned());
         let expected = update_index(&index.indexer, &changes, read_value).unwrap();
         assert!(update_index_with_cache(&index.indexer, &changes, Some(&cache), read_value).unwrap() == expected);
         let record = generate_record(&mut rng, key_index);
-        index.apply_changes(&[RecordChange { old_record: Some(&records[key_index]), new_record: Some(&record) }]);
+        index.apply_changes(&[RecordChange::new(Some(&records[key_index]), Some(&record))]);
         records[key_index] = record;
     }
+}
+
+#[test]
+fn a_deferred_text_leaves_no_posting_after_its_deletion_and_equals_a_direct_update_once_inserted() {
+    for (seed, record_count) in [(1, 15), (2, 15), (3, 600)] {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut records = Vec::from_iter((0..record_count).map(|key_index| generate_record(rng, key_index)));
+        let [mut index, mut direct_index] = [(); 2].map(|()| MemoryIndex::build(&records));
+        for _ in 0..3 * record_count {
+            let record = records.choose_mut(rng).unwrap();
+            let old_record = record.clone();
+            // A shortened text keeps some of its lists, with another relevance.
+            let kept_text = String::from_utf8_lossy(&record.value).split(' ').skip(2).collect::<Vec<_>>().join(" ");
+            record.value = format!("{} {kept_text}", generate_text(rng, 4)).into();
+            let change = RecordChange::new(Some(&old_record), Some(record));
+            direct_index.apply_changes(&[change]);
+            index.apply_changes(&[RecordChange { defers_insertions: rng.random_bool(0.7), ..change }]);
+        }
+        let (deleted_records, kept_records) = records.split_at(record_count / 2);
+        for index in [&mut index, &mut direct_index] {
+            index.delete_records(deleted_records);
+            index.insert_records(kept_records);
+        }
+        for key in deleted_records.iter().map(|record| &record.key) {
+            assert!(!index.values.values().any(|value| value.windows(key.len()).any(|window| window == key)));
+        }
+        // What a full list keeps depends on the order of the changes.
+        assert!(record_count > 20 || index.values == direct_index.values, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_deferred_text_only_leaves_the_lists_of_its_removed_words() {
+    let [old_record, new_record] = ["Pimples form", "Zits form and form"].map(|text| create_record("a", "Acne", text));
+    let mut index = MemoryIndex::build(&[]);
+    index.insert_records(std::slice::from_ref(&old_record));
+    let change = RecordChange { defers_insertions: true, ..RecordChange::new(Some(&old_record), Some(&new_record)) };
+    assert_eq!(index.apply_changes(&[change]).len(), 1);
+    assert_eq!(["acne", "form", "pimples", "zits"].map(|term| index.run_search(term).hits.len()), [1, 1, 0, 0]);
 }

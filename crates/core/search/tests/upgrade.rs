@@ -50,7 +50,7 @@ fn scan_index(index: &MemoryIndex) -> PostingLocations {
 
 fn change_record(index: &mut MemoryIndex, locations: &PostingLocations, old: Option<&Record>, new: Option<&Record>) {
     let read_value = |key: &[u8]| Ok::<_, IndexError>(index.values.get(key).cloned());
-    let changes = [RecordChange { old_record: old, new_record: new }];
+    let changes = [RecordChange::new(old, new)];
     index.apply_edits(&update_outdated_index(&index.indexer, locations, &changes, read_value).unwrap());
 }
 
@@ -157,8 +157,7 @@ fn deletion_leaves_no_entry_in_the_pair_pages_of_an_older_index() {
     let records = Vec::from_iter((0..10_000).map(|index| create_record(&format!("{index:0200}"), &create_title(), "")));
     let mut index = MemoryIndex::build_revision(&records, &[], INDEX_REVISION - 1);
     assert!(index.values.keys().any(|key| key[1] == PAIR_PAGE_KIND));
-    let changes =
-        Vec::from_iter(records.iter().map(|record| RecordChange { old_record: Some(record), new_record: None }));
+    let changes = Vec::from_iter(records.iter().map(|record| RecordChange::new(Some(record), None)));
     let read_value = |key: &[u8]| Ok::<_, IndexError>(index.values.get(key).cloned());
     index.apply_edits(&update_outdated_index(&index.indexer, &scan_index(&index), &changes, read_value).unwrap());
     assert!(

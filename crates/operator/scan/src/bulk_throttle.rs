@@ -12,6 +12,9 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const INCREASE_PERCENT: u32 = 3;
 /// A lookup waits for the slowest of five servers, so a small fraction of slow queries already sets its tail.
 const MAX_SLOW_FRACTION: f64 = 0.05;
+/// A query is slow beyond this many base durations or target passes. Without any bulk work, over
+/// [`MAX_SLOW_FRACTION`] of the queries take two from half of the peak rate, and three only near the peak.
+const SLOW_PASS_COUNT: u32 = 3;
 /// The base duration is the lowest mean of an interval in the last one to two of these periods.
 const BASE_PERIOD: Duration = Duration::from_secs(600);
 
@@ -54,8 +57,8 @@ impl BulkThrottle {
         self.close_interval(now);
         // A host that cannot reach the target pass even when idle gains nothing from throttling, so its own base counts.
         let base_duration = self.base_durations.into_iter().flatten().min();
-        let is_slow = base_duration
-            .is_some_and(|base| duration > base.max(self.target_pass_duration) + self.target_pass_duration);
+        let is_slow =
+            base_duration.is_some_and(|base| duration > SLOW_PASS_COUNT * base.max(self.target_pass_duration));
         self.interval.query_count += 1;
         self.interval.slow_count += u32::from(is_slow);
         self.interval.total_duration += duration;
@@ -121,8 +124,15 @@ mod tests {
         let mut simulation = Simulation::new();
         assert_eq!(simulation.run_queries(5, |_, _| 10), 100);
         assert_eq!(simulation.run_queries(5, |index, _| if index % 50 == 0 { 500 } else { 75 }), 100);
-        assert_eq!(simulation.run_queries(3, |index, _| if index % 10 == 0 { 90 } else { 40 }), 10);
+        assert_eq!(simulation.run_queries(3, |index, _| if index % 10 == 0 { 130 } else { 40 }), 10);
         assert_eq!(simulation.throttle.get_share(simulation.now + Duration::from_secs(20)), BulkShare::FULL);
+    }
+
+    #[test]
+    fn ordinary_load_after_an_idle_period_keeps_the_full_share() {
+        let mut simulation = Simulation::new();
+        simulation.run_queries(5, |_, _| 20);
+        assert_eq!(simulation.run_queries(60, |index, _| 40 + index * 37 % 70), 100);
     }
 
     #[test]
@@ -130,7 +140,7 @@ mod tests {
         for base_ms in [40, 150] {
             let mut simulation = Simulation::new();
             assert_eq!(simulation.run_queries(5, |_, _| base_ms), 100);
-            let get_duration_ms = |_, percent| base_ms + percent;
+            let get_duration_ms = |_, percent| base_ms + base_ms * percent / 20;
             simulation.run_queries(2, get_duration_ms);
             let percents = Vec::from_iter((0..60).map(|_| simulation.run_queries(1, get_duration_ms)));
             assert!(percents.iter().all(|percent| (20..=43).contains(percent)), "{percents:?}");

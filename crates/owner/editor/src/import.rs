@@ -32,7 +32,7 @@ pub use self::declaration::DeclarationPlan;
 use self::plan::PendingEdit;
 pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 pub use self::reservation::check_capacity;
-use self::reservation::{plan_reservation, reserve_capacity};
+use self::reservation::{plan_reservation, reserve_capacity, reserve_slack};
 pub use self::restore::{PreservedEdits, VersionComparison};
 use self::sender::BatchSender;
 use self::window::RequestWindow;
@@ -45,7 +45,7 @@ pub struct ImportOutcome {
     pub version: u64,
     /// The corrections that arrived after the comparison. Their records were not written, and have left the plan.
     pub concurrent_edits: Vec<LaterEdit>,
-    /// Whether the new titles are left for the publisher to index later.
+    /// Whether the new titles and texts are left for the publisher to index later.
     pub has_deferred_titles: bool,
 }
 
@@ -69,6 +69,9 @@ pub async fn apply_import(
         ImportOutcome { version: plan.base_version, has_deferred_titles: defer_index, ..Default::default() };
     if let Some(request) = reservation {
         outcome.version = reserve_capacity(client, request, table.row_count).await?;
+    }
+    if defer_index {
+        reserve_slack(client, reservation.unwrap_or_default(), &table).await?;
     }
     let sender =
         BatchSender { client, file: Some(file), options: plan.options, defer_index, base_version: plan.base_version };
@@ -155,10 +158,10 @@ async fn send_batches(
     }
 }
 
-/// Returns whether a relayout indexes the plan's new titles sooner than its requests would. If so, they cost nothing.
+/// Returns whether a relayout indexes the plan's new titles and replaced texts sooner than its requests would.
 fn is_index_deferred(plan: &ImportPlan, table: &TableInfo) -> bool {
-    let title_count = plan.puts.iter().filter(|put| is_new_title(put)).count() as u64;
-    table.can_relayout && title_count >= compute_min_deferred_title_count(table.record_count)
+    let deferred_count = plan.puts.iter().filter(|put| is_new_title(put) || put.replaces_indexed_text).count() as u64;
+    table.can_relayout && deferred_count >= compute_min_deferred_title_count(table.record_count)
 }
 
 /// A put that removes a title also counts, and only makes its batch too large.

@@ -15,4 +15,5 @@ pub use error::PlacementError;
 pub use genesis::{MatrixLayout, plan_matrix};
 pub use plan::{Edit, Plan, PreparedRequest, Reservation, RowReader};
 pub use planner::Planner;
+pub use rebalance::Compaction;
 pub use row::Item;

@@ -11,7 +11,7 @@ use tpir_table::{
 
 use crate::growth::{Dimensions, MAX_SATURATION, count_addable_rows, count_step_rows};
 use crate::layout::Layout;
-use crate::rebalance::{Overflow, Rebalancer};
+use crate::rebalance::{Compaction, Overflow, Rebalancer};
 use crate::row::Item;
 use crate::{PlacementError, Planner};
 
@@ -154,15 +154,20 @@ impl<'a> Plan<'a> {
 
     /// Applies `edits` in order, growing the table if necessary. On error, the plan is unchanged.
     pub fn add_request(&mut self, edits: impl IntoIterator<Item = Edit>) -> Result<(), PlacementError> {
-        let request = self.prepare_request(edits)?;
+        let request = self.prepare_request(edits, Compaction::Immediate)?;
         self.commit_request(request);
         Ok(())
     }
 
     /// The first half of [`Self::add_request`], for a request that changes several matrices or needs approval.
-    pub fn prepare_request(&self, edits: impl IntoIterator<Item = Edit>) -> Result<PreparedRequest, PlacementError> {
+    pub fn prepare_request(
+        &self,
+        edits: impl IntoIterator<Item = Edit>,
+        compaction: Compaction,
+    ) -> Result<PreparedRequest, PlacementError> {
         let directory = &self.planner.directory;
         let mut rebalancer = Rebalancer::new(self.layout.clone(), MAX_SATURATION);
+        rebalancer.compaction = compaction;
         let (mut size, mut new_items, mut writes) = (self.size, Vec::new(), Vec::new());
         let create_items = |(key, record): (Vec<u8>, Option<StoredRecord>)| {
             let old_record = self.get_record(&key)?;

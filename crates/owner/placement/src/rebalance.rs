@@ -2,13 +2,26 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tpir_table::PROBE_COUNT;
+use tpir_table::{OPEN_SEPARATOR, PROBE_COUNT};
 
 use crate::layout::Layout;
 use crate::row::Item;
 
 /// Saturation is sampled once per this many lowered separators.
 const SATURATION_CHECK_INTERVAL: usize = 1024;
+
+/// With [`Compaction::Deferred`], only a row with a lower separator takes items back. That bounds the sinking of separators
+/// if no relayout follows.
+const MIN_DEFERRED_SEPARATOR: u8 = OPEN_SEPARATOR / 2;
+
+/// Whether a row that has lost bytes takes back the items that it rejected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Compaction {
+    #[default]
+    Immediate,
+    /// For edits that a relayout follows. Each returned item would rewrite another row (journal/large-release.md).
+    Deferred,
+}
 
 /// Why a layout cannot hold its items.
 #[derive(Clone, Copy)]
@@ -27,6 +40,7 @@ pub(crate) struct Rebalancer {
     pub source_rows: Vec<u32>,
     /// The rows that gained an item, with repeats.
     pub target_rows: Vec<u32>,
+    pub compaction: Compaction,
     overflowing_rows: VecDeque<u32>,
     max_saturation: f64,
 }
@@ -38,6 +52,7 @@ impl Rebalancer {
             layout,
             source_rows: Vec::new(),
             target_rows: Vec::new(),
+            compaction: Compaction::Immediate,
             overflowing_rows: VecDeque::new(),
             max_saturation,
         }
@@ -95,7 +110,12 @@ impl Rebalancer {
         let max_source_count = self.source_rows.len() + max_move_count;
         let mut next_index = 0;
         while next_index < self.source_rows.len() && self.source_rows.len() < max_source_count {
-            self.fit_separator(self.source_rows[next_index])?;
+            let row_index = self.source_rows[next_index];
+            if self.compaction == Compaction::Immediate
+                || self.layout.get_row(row_index).separator < MIN_DEFERRED_SEPARATOR
+            {
+                self.fit_separator(row_index)?;
+            }
             next_index += 1;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use common::{MemoryTable, Sizes, build_planner, create_record};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_placement::{Edit, PlacementError, Planner};
+use tpir_placement::{Compaction, Edit, PlacementError, Planner};
 use tpir_table::{
     Directory, MAX_VALUE_BYTES, MatrixChange, MetadataDiff, StoredRecord, TableError, find_record, synthetic,
 };
@@ -137,6 +137,34 @@ fn churn_neither_lowers_separators_nor_inflates_the_table() {
     }
     assert!(table.compute_mean_separator() > 0.745 * f64::from(tpir_table::OPEN_SEPARATOR));
     assert!(table.state.metadata().directory.row_count() <= initial_row_count * 105 / 100);
+}
+
+#[test]
+fn deferred_compaction_rewrites_fewer_rows_and_leaves_a_usable_table_without_a_relayout() {
+    let (sizes, record_count, rng) = (Sizes::Uniform(700), 8000, &mut StdRng::seed_from_u64(4));
+    let table = MemoryTable::create(&sizes.generate_records(0..record_count, rng), Some(7488));
+    let write_records = |table: &mut MemoryTable, records: &[StoredRecord], compaction| -> usize {
+        let mut edits = records.iter().cloned().map(Edit::Put);
+        let mut commit_part = |_| {
+            table.commit_plan(|plan| {
+                plan.commit_request(plan.prepare_request(edits.by_ref().take(20), compaction).unwrap())
+            })
+        };
+        (0..records.len().div_ceil(20)).map(&mut commit_part).sum()
+    };
+    let mut records = sizes.generate_records(0..record_count / 5, rng);
+    let [immediate_count, deferred_count] = [Compaction::Immediate, Compaction::Deferred]
+        .map(|compaction| write_records(&mut table.clone(), &records, compaction));
+    assert!(10 * deferred_count < 9 * immediate_count, "{deferred_count} against {immediate_count} rows");
+
+    let (initial_bytes, mut table) = (table.state.manifest().geometry.matrix_bytes(), table);
+    for _ in 0..6 {
+        records = sizes.generate_records(0..record_count, rng);
+        write_records(&mut table, &records, Compaction::Deferred);
+    }
+    assert_content(&table, records.iter());
+    assert!(table.compute_mean_separator() > 0.5 * f64::from(tpir_table::OPEN_SEPARATOR));
+    assert!(table.state.manifest().geometry.matrix_bytes() <= initial_bytes * 110 / 100);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use anyhow::Result;
 use dashmap::DashMap;
 use rayon::prelude::*;
-use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
+use tpir_placement::{Compaction, Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
 use tpir_search::{
     IndexEdit, Indexer, PostingLocations, RecordChange, Vocabulary, is_searchable, update_index_with_cache,
     update_outdated_index,
@@ -26,6 +26,8 @@ use crate::search_rules::{is_rules_key, read_rules};
 const MAX_CACHED_BYTES: usize = 128 << 20;
 /// A title of this length is in about 30 lists of the search index.
 const ORDINARY_TITLE_BYTES: usize = 64;
+/// See [`choose_compaction`].
+const MIN_RELEASE_TEXT_COUNT: usize = 16;
 
 /// The rows that one version has read. Planning reads each changed row four times, and every read from the store
 /// applies the row's pending patches again.
@@ -63,7 +65,8 @@ pub struct RecordEdit {
     pub old_record: Option<Record>,
     /// `None` if it is deleted or not searchable.
     pub new_record: Option<Record>,
-    /// A record that is not in the search index enters the [`IndexBacklog`] instead.
+    /// A new record, or one whose value changes under the same title and hints, enters the [`IndexBacklog`] instead of
+    /// getting its new postings.
     pub defer_index: bool,
 }
 
@@ -78,7 +81,18 @@ pub struct PreparedEdits {
 }
 
 /// A searchable record before and after an edit.
-type RecordPair = (Option<Record>, Option<Record>);
+struct RecordPair {
+    old_record: Option<Record>,
+    new_record: Option<Record>,
+    /// See [`RecordChange::defers_insertions`].
+    defers_insertions: bool,
+}
+
+impl RecordPair {
+    fn new(old_record: Option<Record>, new_record: Option<Record>) -> Self {
+        Self { old_record, new_record, defers_insertions: false }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum PlanError {
@@ -200,23 +214,35 @@ impl<'a> VersionPlan<'a> {
             LazyCell::new(|| IndexBacklog::read(self.view).map_or(true, |backlog| backlog.unindexed_count > 0));
         for RecordEdit { edit, old_record, new_record, defer_index } in edits {
             record_edits.push(edit);
-            // Deferring only additions leaves the index incomplete, but never with an entry of a former record.
+            // Deferring only insertions leaves the index incomplete, but never with an entry of a former record.
             if defer_index && old_record.is_none() {
                 deferred_keys.extend(new_record.map(|record| record.key));
+            } else if defer_index && self.can_defer_text(old_record.as_ref(), new_record.as_ref()) {
+                deferred_keys.extend(new_record.as_ref().map(|record| record.key.clone()));
+                changes.push(RecordPair { old_record, new_record, defers_insertions: true });
             } else if !has_same_postings(old_record.as_ref(), new_record.as_ref()) {
-                changes.push((old_record, new_record));
+                changes.push(RecordPair::new(old_record, new_record));
             } else if !defer_index && new_record.is_some() && *has_unindexed_records {
                 // The record may be a deferred one. Inserting a posting again changes nothing.
-                changes.push((None, new_record));
+                changes.push(RecordPair::new(None, new_record));
             }
         }
-        let records = self.plans.records.prepare_request(record_edits)?;
+        let compaction = choose_compaction(changes.iter(), record_edits.len());
+        let records = self.plans.records.prepare_request(record_edits, compaction)?;
         Ok(PreparedEdits { records, index: None, changes, deferred_keys, affects_rules })
+    }
+
+    /// A change of the declaration alone is never deferred, because `tpir declare` does not wait for the index.
+    fn can_defer_text(&self, old_record: Option<&Record>, new_record: Option<&Record>) -> bool {
+        self.posting_locations.is_none()
+            && RecordChange::new(old_record, new_record).keeps_title_and_hints()
+            && old_record.map(|record| &record.value) != new_record.map(|record| &record.value)
     }
 
     /// Returns edits that only add the stored `records` to the search index, in case they were deferred.
     pub fn prepare_indexing(&self, records: Vec<Record>) -> Result<PreparedEdits, PlanError> {
-        let changes = records.into_iter().filter(is_searchable).map(|record| (None, Some(record))).collect();
+        let changes =
+            records.into_iter().filter(is_searchable).map(|record| RecordPair::new(None, Some(record))).collect();
         Ok(PreparedEdits { changes, ..self.prepare_edits(Vec::new())? })
     }
 
@@ -235,7 +261,8 @@ impl<'a> VersionPlan<'a> {
         self.backlog_change.deferred_keys.extend(edits.deferred_keys);
         if self.posting_locations.is_some() {
             // An index of another revision gets only some of a new title's postings, and none of a new text's.
-            self.backlog_change.partial_count += edits.changes.iter().filter(|(_, new)| new.is_some()).count() as u64;
+            self.backlog_change.partial_count +=
+                edits.changes.iter().filter(|pair| pair.new_record.is_some()).count() as u64;
         }
         self.refreshes_rules |= edits.affects_rules;
         match edits.index {
@@ -303,9 +330,9 @@ impl<'a> VersionPlan<'a> {
 
     fn place_index_changes<'b>(
         &self,
-        pairs: impl Iterator<Item = &'b RecordPair>,
+        pairs: impl Iterator<Item = &'b RecordPair> + Clone,
     ) -> Result<PreparedRequest, PlanError> {
-        let changes = Vec::from_iter(pairs.map(create_change));
+        let changes = Vec::from_iter(pairs.clone().map(create_change));
         let read_value = |key: &[u8]| anyhow::Ok(self.get_record(MatrixId::Index, key)?.map(|record| record.value));
         let (indexer, layout_id) = (self.get_indexer(), self.view.get_manifest().layout_id);
         let cache = self.index_cache.map(|cache| cache.select_partition(layout_id, indexer.get_vocabulary()));
@@ -328,7 +355,7 @@ impl<'a> VersionPlan<'a> {
             (None, _) => Ok(Edit::Delete(key)),
         };
         let edits: Vec<Edit> = edits.into_par_iter().map(encode_edit).collect::<Result<_, _>>()?;
-        Ok(self.plans.index.prepare_request(edits)?)
+        Ok(self.plans.index.prepare_request(edits, choose_compaction(pairs, changes.len()))?)
     }
 }
 
@@ -351,15 +378,30 @@ fn has_same_postings(old_record: Option<&Record>, new_record: Option<&Record>) -
     old.has_same_content(new) && is_html(old) == is_html(new)
 }
 
-fn create_change((old, new): &RecordPair) -> RecordChange<'_> {
-    RecordChange { old_record: old.as_ref(), new_record: new.as_ref() }
+/// A bulk request that defers the texts of most of its `edit_count` edits is part of a release that a relayout follows.
+fn choose_compaction<'a>(pairs: impl Iterator<Item = &'a RecordPair>, edit_count: usize) -> Compaction {
+    let deferred_count = pairs.filter(|pair| pair.defers_insertions).count();
+    if deferred_count > MIN_RELEASE_TEXT_COUNT.max(edit_count / 2) {
+        Compaction::Deferred
+    } else {
+        Compaction::Immediate
+    }
+}
+
+fn create_change(RecordPair { old_record, new_record, defers_insertions }: &RecordPair) -> RecordChange<'_> {
+    RecordChange {
+        old_record: old_record.as_ref(),
+        new_record: new_record.as_ref(),
+        defers_insertions: *defers_insertions,
+    }
 }
 
 /// A record with a long title or many keywords counts as several changes, since it is in as many more lists.
 fn count_index_changes(changes: &[RecordPair]) -> usize {
     let count_text_bytes =
         |record: &Record| record.title.iter().chain(&record.hints.keywords).map(String::len).sum::<usize>();
-    let count_changes = |(old, new): &RecordPair| old.iter().chain(new).map(count_text_bytes).max().unwrap_or(0);
+    let count_changes =
+        |pair: &RecordPair| pair.old_record.iter().chain(&pair.new_record).map(count_text_bytes).max().unwrap_or(0);
     changes.iter().map(|pair| count_changes(pair).div_ceil(ORDINARY_TITLE_BYTES).max(1)).sum()
 }
 

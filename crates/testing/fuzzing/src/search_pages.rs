@@ -24,7 +24,7 @@ fn check_input(input: &[u8]) {
     // Whatever the vocabulary and the text, a record's whole title finds it.
     let title = &text[..text.floor_char_boundary(MAX_TITLE_BYTES)];
     let record = Record { title: Some(title.into()), ..Record::new("key", input) };
-    let change = RecordChange { old_record: None, new_record: Some(&record) };
+    let change = RecordChange::new(None, Some(&record));
     let edits = update_index::<IndexError>(&indexer, &[change], |_| Ok(None)).unwrap();
     let search = Search::new(title, vocabulary);
     let find_value = |key: &Vec<u8>| edits.iter().find(|edit| edit.key == *key)?.value.clone();

@@ -84,7 +84,7 @@ pub fn update_outdated_index<E: From<IndexError> + Send>(
     let mut lists: HashMap<ListKey, Vec<ListChange>> = HashMap::default();
     let mut add_change = |key: ListKey, change: ListChange| lists.entry(key).or_default().push(change);
     for change in changes {
-        let (&RecordChange { old_record, new_record }, keeps_entry) = (change, change.keeps_title_and_hints());
+        let (&RecordChange { old_record, new_record, .. }, keeps_entry) = (change, change.keeps_title_and_hints());
         if let Some(record) = old_record {
             let added_keys = indexer.list_portable_postings(record).into_iter().map(|(key, _)| key);
             for key in locations.find_lists(&record.key).cloned().chain(added_keys) {

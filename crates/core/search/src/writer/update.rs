@@ -20,9 +20,17 @@ use crate::list::{ListKey, OwnedEntry, PostingList, Relevance};
 pub struct RecordChange<'a> {
     pub old_record: Option<&'a Record>,
     pub new_record: Option<&'a Record>,
+    /// Only removes the record from the lists that `new_record` is not in. It requires [`Self::keeps_title_and_hints`], and
+    /// the caller must insert `new_record` later. Until then the record is in some of its own lists and in no other, so
+    /// any later change removes all of its postings.
+    pub defers_insertions: bool,
 }
 
-impl RecordChange<'_> {
+impl<'a> RecordChange<'a> {
+    pub fn new(old_record: Option<&'a Record>, new_record: Option<&'a Record>) -> Self {
+        Self { old_record, new_record, defers_insertions: false }
+    }
+
     /// Returns whether the record exists before and after the change, with the same title, keywords and rank.
     pub fn keeps_title_and_hints(&self) -> bool {
         self.old_record
@@ -54,7 +62,7 @@ type ListValue = Option<Vec<u8>>;
 /// The work of earlier updates with one vocabulary. A repeated update recomputes only the records and lists that differ.
 #[derive(Default)]
 pub struct UpdateCache {
-    records: MemoTable<[Option<Record>; 2], Vec<(ListKey, ListChange)>>,
+    records: MemoTable<([Option<Record>; 2], bool), Vec<(ListKey, ListChange)>>,
     lists: MemoTable<(ListValue, Vec<ListChange>), (ListValue, bool)>,
 }
 
@@ -83,7 +91,7 @@ pub fn update_index_with_cache<E: From<IndexError> + Send>(
         };
         let records = [change.old_record.cloned(), change.new_record.cloned()];
         let compute = |_: &_| Ok::<_, Infallible>(list_changes(indexer, change));
-        let Ok(changes) = cache.records.get_or_compute(&record.key, records, compute);
+        let Ok(changes) = cache.records.get_or_compute(&record.key, (records, change.defers_insertions), compute);
         changes
     };
     let list_changes: Vec<_> = changes.par_iter().map(list_cached_changes).collect();
@@ -118,6 +126,9 @@ pub(super) fn apply_list_changes<E: From<IndexError> + Send>(
     let coded_words = if has_pages { list_coded_words(indexer.get_vocabulary()) } else { Vec::new() };
     let update_list = |(key, changes): (ListKey, Vec<ListChange>)| {
         let old_value = read_value(&key.0)?;
+        if key.get_page_id().is_none() && are_removals_of_absent_postings(old_value.as_deref(), &changes)? {
+            return Ok((None, false));
+        }
         let compute = |(old_value, changes): &(ListValue, Vec<ListChange>)| match key.get_page_id() {
             Some(page_id) => update_page(indexer, &coded_words, page_id, old_value.as_deref(), changes.clone()),
             None => apply_changes(indexer, &key, old_value.as_deref(), changes),
@@ -135,6 +146,14 @@ pub(super) fn apply_list_changes<E: From<IndexError> + Send>(
     Ok((outcomes.into_iter().filter_map(|(edit, _)| edit).collect(), degraded_list_count))
 }
 
+/// A full list has dropped most of the postings that its records cause, so this holds for most lists of a large table.
+fn are_removals_of_absent_postings(value: Option<&[u8]>, changes: &[ListChange]) -> Result<bool, IndexError> {
+    let removed_keys =
+        changes.iter().map(|change| if let ListChange::Remove(key) = change { Some(&**key) } else { None });
+    let Some(removed_keys) = removed_keys.collect::<Option<Vec<_>>>() else { return Ok(false) };
+    Ok(!PostingList::decode(value)?.postings.iter().any(|posting| removed_keys.contains(&posting.entry.key)))
+}
+
 fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListChange)> {
     let list_postings = |record: Option<&Record>| {
         let mut postings = record.map(|record| indexer.list_postings(record)).unwrap_or_default();
@@ -146,8 +165,16 @@ fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListC
         postings
     };
     let [old_postings, new_postings] = [change.old_record, change.new_record].map(list_postings);
-    let removed = old_postings.iter().filter(|posting| !new_postings.contains(posting));
-    let inserted = new_postings.iter().filter(|posting| !old_postings.contains(posting)).cloned();
+    let is_kept = |(key, posting): &(ListKey, OwnedPosting)| {
+        new_postings.iter().any(|(new_key, new)| {
+            new_key == key
+                && new.entry == posting.entry
+                && (change.defers_insertions || new.relevance == posting.relevance)
+        })
+    };
+    let removed = old_postings.iter().filter(|posting| !is_kept(posting));
+    let inserted =
+        new_postings.iter().filter(|posting| !change.defers_insertions && !old_postings.contains(posting)).cloned();
     let record_key = Arc::<[u8]>::from(change.old_record.map_or(&[][..], |record| &record.key));
     let removals = removed.map(|(key, _)| (key.clone(), ListChange::Remove(record_key.clone())));
     removals.chain(inserted.map(|(key, posting)| (key, ListChange::Insert(posting)))).collect()

@@ -65,12 +65,12 @@ impl MemoryIndex {
     }
 
     pub fn insert_records(&mut self, records: &[Record]) -> Vec<IndexEdit> {
-        let changes = records.iter().map(|record| RecordChange { old_record: None, new_record: Some(record) });
+        let changes = records.iter().map(|record| RecordChange::new(None, Some(record)));
         self.apply_changes(&changes.collect::<Vec<_>>())
     }
 
     pub fn delete_records(&mut self, records: &[Record]) -> Vec<IndexEdit> {
-        let changes = records.iter().map(|record| RecordChange { old_record: Some(record), new_record: None });
+        let changes = records.iter().map(|record| RecordChange::new(Some(record), None));
         self.apply_changes(&changes.collect::<Vec<_>>())
     }
 

@@ -82,6 +82,7 @@ mod tests {
             is_addition: true,
             content_bytes: 1000,
             title_change_count: 0,
+            replaces_indexed_text: false,
             added_quota_bytes: 0,
         }));
         let batches = split_into_batches(&mut edits, &directory, 20_000, 20_000);

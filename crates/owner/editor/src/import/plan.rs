@@ -120,6 +120,8 @@ pub(super) struct PendingEdit {
     pub content_bytes: u32,
     /// The number of titles that the edit adds to or removes from the search index.
     pub title_change_count: u8,
+    /// Whether the edit changes the value of a titled record, and keeps its title and hints.
+    pub replaces_indexed_text: bool,
     /// The change of the record's [`compute_quota_bytes`].
     pub added_quota_bytes: i64,
 }
@@ -228,7 +230,12 @@ impl ImportPlan {
                     replaced_bytes += entry.value_bytes;
                     let added_quota_bytes =
                         record.measure_quota_bytes(&key, Some(&entry), options) - measure_entry(&entry);
-                    puts.push(PendingEdit { added_quota_bytes, ..record.to_edit(key, title_change_count) });
+                    let replaces_indexed_text = !is_content_unchanged && title_change_count == 0 && has_title(&entry);
+                    puts.push(PendingEdit {
+                        added_quota_bytes,
+                        replaces_indexed_text,
+                        ..record.to_edit(key, title_change_count)
+                    });
                 }
                 None if options.delete_missing => {
                     counts.deleted += 1;
@@ -242,6 +249,7 @@ impl ImportPlan {
                         key: entry.key.into(),
                         source: EditSource::Deletion,
                         is_addition: false,
+                        replaces_indexed_text: false,
                     });
                 }
                 None => counts.kept += 1,
@@ -315,7 +323,15 @@ impl ImportPlan {
 impl PendingEdit {
     /// Returns an edit of an existing record that costs nothing.
     pub fn new(key: Box<str>, source: EditSource) -> Self {
-        Self { key, source, is_addition: false, content_bytes: 0, title_change_count: 0, added_quota_bytes: 0 }
+        Self {
+            key,
+            source,
+            is_addition: false,
+            content_bytes: 0,
+            title_change_count: 0,
+            replaces_indexed_text: false,
+            added_quota_bytes: 0,
+        }
     }
 
     /// `file` is needed for a row.

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use tpir_protocol::edit::{ReserveRequest, TableInfo};
 use tpir_table::{Dictionary, RECORD_HEADER_BYTES, Record, SearchHints};
 
@@ -12,10 +13,16 @@ use crate::{ApiClient, ApiError, TableFile};
 
 /// The capacity reserved for each added byte if a relayout follows and frees it. Few rows then overflow into others.
 const TEMPORARY_CAPACITY_RATIO: f64 = 1.4;
+/// With this fraction of the table to spare, a release rewrites each row about once (journal/large-release.md).
+const SLACK_DIVISOR: u64 = 10;
+/// The automatic geometry has four. Much wider rows do not widen further, and adding rows costs as much as the slack saves.
+const MIN_ROWS_PER_ROW_BYTE: u64 = 3;
 /// The number of records from which an import estimates how well its file compresses.
 const SAMPLE_RECORD_COUNT: usize = 400;
 /// A smaller record passes the publisher's checks of row width, even with its keywords.
 const MIN_CHECKED_CONTENT_BYTES: u32 = 6 << 10;
+/// The large records that are compressed in parallel.
+const MEASURED_CHUNK_LENGTH: usize = 256;
 /// Exceeds what a stored record has besides its key, title and value.
 const MAX_OVERHEAD_BYTES: u32 = 2 << 10;
 
@@ -58,6 +65,22 @@ pub(super) fn plan_reservation(
     }))
 }
 
+/// Reserves the size of `table` over [`SLACK_DIVISOR`] and half of `reservation`, if that is more than all of it and the
+/// publisher agrees. The relayout that follows frees it.
+pub(super) async fn reserve_slack(client: &ApiClient, reservation: ReserveRequest, table: &TableInfo) -> Result<()> {
+    let add_slack = |reserved: u64, size: u64| reserved / 2 + size / SLACK_DIVISOR;
+    let record_count = add_slack(reservation.record_count, table.record_count);
+    let total_bytes = add_slack(reservation.total_bytes, table.row_count * table.row_bytes);
+    if total_bytes <= reservation.total_bytes || table.row_count < MIN_ROWS_PER_ROW_BYTE * table.row_bytes {
+        return Ok(());
+    }
+    let request = ReserveRequest { record_count, total_bytes, ..Default::default() };
+    match reserve_capacity(client, request, table.row_count).await {
+        Err(error) if !matches!(error.downcast_ref(), Some(ApiError::Rejected(_))) => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// Returns the version that completes `request`. It times out only if the table, which has `row_count` rows, stops growing.
 pub(super) async fn reserve_capacity(client: &ApiClient, request: ReserveRequest, mut row_count: u64) -> Result<u64> {
     loop {
@@ -83,12 +106,14 @@ fn measure_largest_record(
     let mut puts = Vec::from_iter(puts.iter().filter(|put| put.content_bytes >= MIN_CHECKED_CONTENT_BYTES));
     puts.sort_unstable_by_key(|put| Reverse(put.content_bytes));
     let mut largest_bytes = 0;
-    for put in puts {
-        let max_bytes = put.content_bytes + MAX_OVERHEAD_BYTES;
-        if max_bytes <= largest_bytes || !may_widen_rows(max_bytes) {
-            break;
-        }
-        largest_bytes = largest_bytes.max((RECORD_HEADER_BYTES + measure_stored_bytes(file, put, dictionary)?) as u32);
+    for puts in puts.chunks(MEASURED_CHUNK_LENGTH) {
+        let may_be_largest = |put: &&&PendingEdit| {
+            let max_bytes = put.content_bytes + MAX_OVERHEAD_BYTES;
+            max_bytes > largest_bytes && may_widen_rows(max_bytes)
+        };
+        let sizes = puts.par_iter().filter(may_be_largest).map(|put| measure_stored_bytes(file, put, dictionary));
+        let Some(byte_count) = sizes.collect::<Result<Vec<_>>>()?.into_iter().max() else { break };
+        largest_bytes = largest_bytes.max((RECORD_HEADER_BYTES + byte_count) as u32);
     }
     Ok(may_widen_rows(largest_bytes).then_some(largest_bytes))
 }

@@ -314,6 +314,7 @@ async fn plan_repetition(
         is_addition,
         content_bytes: (key.len() + content_bytes) as u32,
         title_change_count: 2,
+        replaces_indexed_text: false,
         added_quota_bytes: record.as_ref().map_or(0, measure_record)
             - current.record.as_ref().map_or(0, measure_record),
         source: record.map_or(EditSource::Deletion, |record| EditSource::Record(Box::new(record))),

@@ -155,6 +155,7 @@ mod tests {
             is_addition: false,
             content_bytes: 0,
             title_change_count: 0,
+            replaces_indexed_text: false,
             added_quota_bytes,
         });
         let mut first_half = Vec::from_iter(&edits);

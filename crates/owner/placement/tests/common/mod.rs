@@ -10,6 +10,7 @@ use tpir_table::{
 
 const SEED: [u8; 32] = [7; 32];
 
+#[derive(Clone)]
 pub struct MemoryTable {
     pub state: MatrixState,
     pub rows: Vec<Vec<u8>>,

@@ -1,4 +1,4 @@
-//! Compressing, placing and writing the records of one matrix.
+//! Placing and writing the compressed records of one matrix.
 
 use std::ops::Range;
 use std::path::Path;
@@ -9,11 +9,12 @@ use rayon::prelude::*;
 use tpir_placement::{Item, MatrixLayout, plan_matrix};
 use tpir_store::TableBuilder;
 use tpir_table::{
-    Blob, Dictionary, Geometry, Hash, MatrixId, MatrixMetadata, MatrixSize, decode_row, encode_row, hash_row,
+    Blob, Dictionary, Geometry, Hash, MatrixId, MatrixMetadata, MatrixSize, StoredRecord, decode_row, encode_row,
+    hash_row,
 };
 
+use super::RowWidth;
 use super::spill_file::SpillFile;
-use super::{RecordSource, RowWidth};
 
 /// The limit on the chunks that one task compresses.
 const MAX_TASK_CHUNK_COUNT: usize = 256;
@@ -21,6 +22,12 @@ const MAX_TASK_CHUNK_COUNT: usize = 256;
 const MIN_TASK_COUNT: usize = 512;
 /// The size of the rows that are encoded in parallel before they are written.
 const BATCH_BYTES: usize = 32 << 20;
+
+/// Like [`super::RecordSource`], after compression. Each chunk is read once.
+pub(super) struct EncodedSource<'a> {
+    pub chunk_count: usize,
+    pub read_chunk: &'a (dyn Fn(usize) -> Result<Vec<StoredRecord>> + Sync),
+}
 
 pub(super) struct MatrixPlan {
     pub geometry: Geometry,
@@ -48,7 +55,7 @@ struct SpilledRecord {
 impl MatrixPlan {
     pub fn new(
         matrix: MatrixId,
-        source: &RecordSource,
+        source: &EncodedSource,
         dictionary: Dictionary,
         public_page: Blob,
         row_width: RowWidth,
@@ -58,7 +65,7 @@ impl MatrixPlan {
         let task_chunk_count = (source.chunk_count / MIN_TASK_COUNT).clamp(1, MAX_TASK_CHUNK_COUNT);
         let tasks = (0..source.chunk_count).into_par_iter().step_by(task_chunk_count).with_max_len(1).map(|start| {
             let chunk_indices = start..source.chunk_count.min(start + task_chunk_count);
-            spill_chunks(source, chunk_indices, &dictionary, &seed, &spill_file)
+            spill_chunks(source, chunk_indices, &seed, &spill_file)
         });
         let records: Vec<SpilledRecord> = tasks.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
 
@@ -116,16 +123,14 @@ impl MatrixPlan {
 }
 
 fn spill_chunks(
-    source: &RecordSource,
+    source: &EncodedSource,
     chunk_indices: Range<usize>,
-    dictionary: &Dictionary,
     seed: &Hash,
     spill_file: &SpillFile,
 ) -> Result<Vec<SpilledRecord>> {
     let (mut records, mut bytes) = (Vec::new(), Vec::new());
     for chunk_index in chunk_indices {
-        for record in (source.read_chunk)(chunk_index)? {
-            let stored = dictionary.encode_record(&record)?;
+        for stored in (source.read_chunk)(chunk_index)? {
             let encoded = encode_row([stored.to_ref()]);
             let (offset, checksum) = (bytes.len() as u64, crc32fast::hash(&encoded));
             let extent = Extent { offset, byte_count: encoded.len() as u32, checksum };

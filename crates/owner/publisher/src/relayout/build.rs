@@ -15,6 +15,7 @@ use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, RowWidth, TablePlan};
 use crate::index::{MANUAL_WIDTH_KEY, choose_index_revision, is_index_outdated, read_all_scopes, read_indexed_scopes};
+use crate::index_backlog::IndexBacklog;
 use crate::leader::Growth;
 use crate::local_table::{LocalTable, Planners, apply_transition, build_planners, read_row_records};
 use crate::raft::Proposal;
@@ -84,8 +85,11 @@ fn stage_draft(
     };
     let source = RecordSource { chunk_count, read_chunk: &read_chunk };
     let row_width = choose_row_width(job.request.row_bytes, view)?;
+    // Searches wait for a relayout that indexes deferred records. Any other one always trains the dictionary anew.
+    let stored_view = (IndexBacklog::read(view)?.count_queued_keys() > 0).then_some(view);
+    let (scopes, spill_directory) = (read_all_scopes(view)?, &replica.config.data_directory);
     let plan =
-        TablePlan::new(&source, &read_all_scopes(view)?, INDEX_REVISION, row_width, &replica.config.data_directory)?;
+        TablePlan::with_stored_records(&source, stored_view, &scopes, INDEX_REVISION, row_width, spill_directory)?;
     let sizes = plan.get_sizes();
     ensure!(
         sizes.records.record_count == manifest.matrices.records.record_count,
