@@ -110,7 +110,8 @@ class Measurement:
         """Returns the latency in seconds. The edited keys are new in each scenario, so the lookups do not ask for them."""
         record, other = self.random.sample(self.samples, 2)
         key = f"single/{self.edit_prefix}/{self.random.randrange(SINGLE_EDIT_KEY_COUNT)}"
-        operation = {"op": "put", "key": key, "title": other["title"], "value": record["value"]}
+        title = f"{record['title'].split(': ')[0]}: {other['title'].split(': ')[-1]}"
+        operation = {"op": "put", "key": key, "title": title, "value": record["value"]}
         require_condition(self.client.apply_operations([operation], 120), "an edit was not acknowledged")
         return time.monotonic() - scheduled_time
 
