@@ -1,4 +1,4 @@
-//! Prints the rows that a release rewrites in a table of compressed texts, for several reservations.
+//! Prints the rows that a release rewrites in a scale model of a table of texts, for several reservations.
 //!
 //! Usage: `cargo run --release -p tpir-placement --example release_cost -- RECORD_COUNT [RESERVED_PERCENT...]`
 
@@ -25,9 +25,6 @@ fn main() -> anyhow::Result<()> {
         let records = Vec::from_iter(indices.map(|index| generate_record(index, rng)));
         for &percent in reserved_percents {
             for compaction in [Compaction::Immediate, Compaction::Deferred] {
-                if name == "growth" && compaction == Compaction::Immediate {
-                    continue;
-                }
                 print!("{name}, {percent}% reserved, {compaction:?}: ");
                 measure_import(table.clone(), records.clone(), percent, compaction);
             }
@@ -36,10 +33,10 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The sizes are those of texts of 4 KB after compression.
+/// The sizes are a tenth of those of compressed texts of 4 KB. A row of 200,000 records then holds as many as one of 2M such texts.
 fn generate_record(index: u64, rng: &mut StdRng) -> StoredRecord {
     let normal_sample = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
-    create_record(index, vec![rng.random(); (95.0 * (0.52 * normal_sample).exp()).min(550.0).max(14.0) as usize - 14])
+    create_record(index, vec![rng.random(); (95.0 * (0.52 * normal_sample).exp()).clamp(14.0, 550.0) as usize - 14])
 }
 
 fn measure_import(mut table: MemoryTable, mut records: Vec<StoredRecord>, percent: u64, compaction: Compaction) {

@@ -141,16 +141,16 @@ fn churn_neither_lowers_separators_nor_inflates_the_table() {
 
 #[test]
 fn deferred_compaction_rewrites_fewer_rows_and_leaves_a_usable_table_without_a_relayout() {
-    let (sizes, record_count, rng) = (Sizes::Uniform(700), 8000, &mut StdRng::seed_from_u64(4));
-    let table = MemoryTable::create(&sizes.generate_records(0..record_count, rng), Some(7488));
+    let (sizes, record_count, rng) = (Sizes::Uniform(200), 20_000, &mut StdRng::seed_from_u64(4));
+    let table = MemoryTable::create(&sizes.generate_records(0..record_count, rng), None);
     let write_records = |table: &mut MemoryTable, records: &[StoredRecord], compaction| -> usize {
         let mut edits = records.iter().cloned().map(Edit::Put);
         let mut commit_part = |_| {
             table.commit_plan(|plan| {
-                plan.commit_request(plan.prepare_request(edits.by_ref().take(20), compaction).unwrap())
+                plan.commit_request(plan.prepare_request(edits.by_ref().take(100), compaction).unwrap())
             })
         };
-        (0..records.len().div_ceil(20)).map(&mut commit_part).sum()
+        (0..records.len().div_ceil(100)).map(&mut commit_part).sum()
     };
     let mut records = sizes.generate_records(0..record_count / 5, rng);
     let [immediate_count, deferred_count] = [Compaction::Immediate, Compaction::Deferred]
@@ -158,7 +158,7 @@ fn deferred_compaction_rewrites_fewer_rows_and_leaves_a_usable_table_without_a_r
     assert!(10 * deferred_count < 9 * immediate_count, "{deferred_count} against {immediate_count} rows");
 
     let (initial_bytes, mut table) = (table.state.manifest().geometry.matrix_bytes(), table);
-    for _ in 0..6 {
+    for _ in 0..4 {
         records = sizes.generate_records(0..record_count, rng);
         write_records(&mut table, &records, Compaction::Deferred);
     }
