@@ -93,7 +93,8 @@ pub struct Operation {
     pub if_unedited_since: Option<u64>,
     /// Confirms a put whose record is so large that it makes every lookup much larger.
     pub allow_wider_rows: bool,
-    /// A record that is not in the search index yet enters it later, by a relayout or by a version of the leader.
+    /// A record that is not in the search index yet enters it later, by a relayout or by a version of the leader. So do the
+    /// new words of a value that changes under the same title and hints.
     pub defer_index: bool,
 }
 

@@ -59,10 +59,13 @@ pub(super) enum ListChange {
 /// The value of a list, or `None` if it is absent.
 type ListValue = Option<Vec<u8>>;
 
+/// The fields of a [`RecordChange`].
+type OwnedChange = ([Option<Record>; 2], bool);
+
 /// The work of earlier updates with one vocabulary. A repeated update recomputes only the records and lists that differ.
 #[derive(Default)]
 pub struct UpdateCache {
-    records: MemoTable<([Option<Record>; 2], bool), Vec<(ListKey, ListChange)>>,
+    records: MemoTable<OwnedChange, Vec<(ListKey, ListChange)>>,
     lists: MemoTable<(ListValue, Vec<ListChange>), (ListValue, bool)>,
 }
 
