@@ -37,7 +37,7 @@ pub fn create_tls(fixture: &Fixture, trusted_ca: &str, node_name: Option<&str>) 
 /// Returns whether the server at `address` sends a frame on a relay link.
 fn opens_link(address: &str, tls: &TlsClientConfig) -> bool {
     let ((_requests, outgoing_frames), mut has_frame) = (tokio::sync::mpsc::channel(1), false);
-    let link = run_relay_link(address, tls, outgoing_frames, |frame| {
+    let link = run_relay_link(address, tls, outgoing_frames, drop, |frame| {
         has_frame = LinkReply::decode_frame(&frame).is_ok();
         Err::<(), _>("one frame suffices".into())
     });

@@ -52,6 +52,8 @@ pub(crate) struct ConnectionUsage {
     pub eviction_token: CancellationToken,
     budget: Arc<BufferBudget>,
     id: u64,
+    /// The number of chunks of uploads that have exceeded the budget.
+    refused_chunk_count: AtomicU64,
     state: Mutex<UsageState>,
 }
 
@@ -112,7 +114,13 @@ impl ConnectionUsage {
     pub fn new(budget: Arc<BufferBudget>) -> Arc<Self> {
         let state = UsageState { used_bytes: 0, busy_since: Instant::now(), transferred_bytes: 0, is_evicted: false };
         let id = budget.next_id.fetch_add(1, Relaxed);
-        let usage = Arc::new(Self { eviction_token: CancellationToken::new(), budget, id, state: Mutex::new(state) });
+        let usage = Arc::new(Self {
+            eviction_token: CancellationToken::new(),
+            budget,
+            id,
+            refused_chunk_count: 0.into(),
+            state: Mutex::new(state),
+        });
         usage.budget.connections.lock().insert(id, Arc::downgrade(&usage));
         usage
     }
@@ -127,9 +135,15 @@ impl ConnectionUsage {
         let mut reservation = Reservation { usage: self, byte_count: 0 };
         let map_data = move |data: Bytes| {
             reservation.usage.record_transfer(data.len());
-            reservation.add_bytes(CHUNK_OVERHEAD_BYTES + data.len()).map(|()| Bytes::copy_from_slice(&data))
+            let result = reservation.add_bytes(CHUNK_OVERHEAD_BYTES + data.len());
+            reservation.usage.refused_chunk_count.fetch_add(result.is_err().into(), Relaxed);
+            result.map(|()| Bytes::copy_from_slice(&data))
         };
         Body::new(MappedBody { body, map_data })
+    }
+
+    pub fn count_refused_chunks(&self) -> u64 {
+        self.refused_chunk_count.load(Relaxed)
     }
 
     /// Reserves each chunk until it has been written. A chunk that exceeds the budget resets the stream.

@@ -214,12 +214,26 @@ async fn handle_request(
     read_timeout: Duration,
 ) -> Result<Response, Infallible> {
     let Some(usage) = usage else { return router.oneshot(request).await };
-    // The refusal has no body, so it cannot wait for the client's window.
-    let Ok(_reservation) = usage.reserve_request() else { return Ok(StatusCode::SERVICE_UNAVAILABLE.into_response()) };
+    // A reader takes any other error status for a failure of the relay, and would go direct.
+    let is_relayed = request.uri().path().starts_with(RELAY_PATH_PREFIX);
+    // The refusals have no body, so they cannot wait for the client's window.
+    let Ok(_reservation) = usage.reserve_request() else {
+        return Ok(if is_relayed {
+            LimitExceeded.into_response()
+        } else {
+            StatusCode::SERVICE_UNAVAILABLE.into_response()
+        });
+    };
     let request = request.map(|body| usage.clone().limit_request_body(Body::new(TimeoutBody::new(read_timeout, body))));
     if let Some(refusal) = refusal {
         discard_http1_body(request).await;
         return Ok(*refusal);
     }
-    Ok(router.oneshot(request).await?.map(|body| usage.limit_reply_body(body)))
+    let refused_chunk_count = usage.count_refused_chunks();
+    let response = router.oneshot(request).await?;
+    if is_relayed && response.status() == StatusCode::BAD_REQUEST && usage.count_refused_chunks() > refused_chunk_count
+    {
+        return Ok(LimitExceeded.into_response());
+    }
+    Ok(response.map(|body| usage.limit_reply_body(body)))
 }

@@ -98,6 +98,7 @@ impl Gate {
             controller.record_round_trip(client, tcp_info.round_trip, None, now);
         }
         let fraction = controller.admit_connection(started_at, now);
+        let fraction = fraction.filter(|_| !rand::random_bool(controller.get_refused_fraction()));
         let spare_fraction = controller.compute_spare_fraction(self.is_cpu_saturated.load(Relaxed));
         let is_refused = || self.mode == SheddingMode::Refuse && rand::random_bool(spare_fraction);
         (fraction.is_some() || is_refused()).then(|| GatePass {

@@ -37,8 +37,8 @@ const FRACTION_MEMORY: Duration = Duration::from_secs(2);
 /// Other operators may admit a little less.
 const UNSHED_RANK_MARGIN: f64 = 0.85;
 const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
-/// An offered rate above this multiple of the recent peak is a surge, which gets no grace period. When two operators fail, nearly
-/// every lookup in progress is repeated, which adds up to half of the rate for a moment.
+/// An offered rate above this multiple of the recent peak, with a delay above this multiple of `max_delay`, is a surge, which gets
+/// no grace period. The rate alone does not show one, since any load is a multiple of none.
 const SURGE_FACTOR: f64 = 2.0;
 /// A pause of the process extends the grace period by its own duration, but by at most this.
 const MAX_GRACE_EXTENSION: Duration = Duration::from_secs(5);
@@ -60,6 +60,7 @@ const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 pub struct LoadController {
     max_delay: Duration,
     grace_period: Duration,
+    refused_fraction: f64,
     /// The latest pause of the process. The requests that have arrived during it are read at its end, all at once.
     pause: Range<Instant>,
     /// How long `delay` has exceeded the delay from which the server sheds.
@@ -127,6 +128,7 @@ impl LoadController {
         Self {
             max_delay,
             grace_period: Duration::ZERO,
+            refused_fraction: 0.0,
             pause: now..now,
             excess_duration: Duration::ZERO,
             tick_started_at: now,
@@ -151,16 +153,13 @@ impl LoadController {
         self.grace_period = grace_period;
     }
 
-    /// Returns the end of a grace period that starts at `now`. It is later after a pause of the process.
-    pub fn compute_grace_deadline(&mut self, now: Instant) -> Instant {
-        self.advance_time(now);
-        self.compute_drain_deadline().max(now + self.grace_period)
+    /// Makes the gate shed `fraction` of the new connections besides, because a later stage refuses that many queries.
+    pub fn set_refused_fraction(&mut self, fraction: f64) {
+        self.refused_fraction = fraction;
     }
 
-    /// Returns the latest pause of the process that has lasted over a second, or an empty range.
-    pub fn find_pause(&mut self, now: Instant) -> Range<Instant> {
-        self.advance_time(now);
-        self.pause.clone()
+    pub(crate) fn get_refused_fraction(&self) -> f64 {
+        self.refused_fraction
     }
 
     /// Returns the time before which nothing is shed, since the requests of a pause are still draining.
@@ -338,7 +337,9 @@ impl LoadController {
         let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
         self.excess_duration =
             if self.delay > start_delay { self.excess_duration + TICK_DURATION } else { Duration::ZERO };
-        let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate && self.ticks.len() >= 2 * RATE_TICK_COUNT;
+        let is_surge = offered_rate > SURGE_FACTOR * self.peak_rate
+            && self.delay > self.max_delay.mul_f64(SURGE_FACTOR)
+            && self.ticks.len() >= 2 * RATE_TICK_COUNT;
         let is_overloaded = self.excess_duration > if is_surge { Duration::ZERO } else { self.grace_period }
             && self.tick_started_at >= self.compute_drain_deadline();
         if let Some(mut capacity) = self.capacity.take().or(is_overloaded.then(|| Capacity::new(answer_rate))) {

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::codec::LengthDelimitedCodec;
+use tokio_util::io::InspectReader;
 use tpir_protocol::relay_link::{LINK_PROTOCOL, MAX_LINK_REPLY_BYTES};
 
 use crate::dial::{connect_any_address, resolve_address};
@@ -31,10 +32,12 @@ impl From<()> for ReadPause {
 }
 
 /// Connects to the scan server at `address`, and then calls [`exchange_frames`]. Fails once the server's key is revoked.
+/// `record_bytes` gets the length of each read, so the caller sees a long frame advance.
 pub async fn run_relay_link<T: Into<ReadPause>>(
     address: &str,
     tls: &TlsClientConfig,
     outgoing_frames: mpsc::Receiver<Bytes>,
+    mut record_bytes: impl FnMut(usize),
     handle_frame: impl FnMut(Bytes) -> Result<T, BoxError>,
 ) -> Result<(), BoxError> {
     let mut config = rustls::ClientConfig::clone(&tls.config);
@@ -47,6 +50,7 @@ pub async fn run_relay_link<T: Into<ReadPause>>(
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let key = hash_certificate_key(certificate.ok_or("the server sent no certificate")?)?;
         let revocations = tls.revocations.clone().unwrap_or_default();
+        let stream = InspectReader::new(stream, |bytes| record_bytes(bytes.len()));
         tokio::select! {
             biased;
             () = revocations.wait_until_revoked(&key) => Err("the server's certificate is revoked".into()),

@@ -1,7 +1,7 @@
-//! Admits or sheds whole lookups, by the operators' backlog and by the relay's own load.
+//! Admits whole lookups: by the relay's own load, and then through one queue for the operators' credit.
 //!
-//! The node's load controller sees the backlog as the delay of each query. It sheds a new reader at its connection, before
-//! that has downloaded or sealed anything, and a connected one here.
+//! The node's load controller sees only the relay's own delays. While the queue refuses lookups, it also sheds that fraction
+//! of the new readers at their connections, before they have downloaded or sealed anything.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,33 +9,122 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tokio::sync::{Notify, oneshot};
+use tpir_credit::{Decision, LookupQueue, Shortage};
+use tpir_pir::{EARLY_MASK_COUNT, MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_protocol::relay::RelayedQuery;
 use tpir_protocol::relay_link::HEARTBEAT_INTERVAL;
+use tpir_protocol::sealing::{KeyId, QueryContext};
 use tpir_server_runtime::{GateFraction, LoadController};
+use tpir_transport::ClientId;
 
+use crate::link::{CreditClaim, CreditReservation, Link};
 use crate::operator_balance::{Backlogs, OperatorBalance};
 use crate::operators::Operators;
+use crate::state::Relay;
 
-/// An operator counts as overloaded from this backlog, at which its own controller starts to shed direct lookups.
-const OVERLOAD_PERCENT: u8 = 60;
-/// Outlasts the backlog after a failover, or after a pause of a host. The operators' credit bounds the queues meanwhile.
+/// While lookups wait, returned credit is handed out this often.
+const DISPATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// Outlasts the relay's own backlog after a pause of its host.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// After this time without a reply, a reader has repeated its query elsewhere.
 const MIN_ABANDONING_PAUSE: Duration = Duration::from_millis(2500);
 /// The time in which the relay reads the requests of such a pause.
 const RESUMPTION_DURATION: Duration = Duration::from_millis(300);
 
+/// The replica that gets one member's query.
+pub(crate) type ReservedReplica = (Arc<Link>, CreditReservation);
+
 pub(crate) struct Admission {
     operators: Arc<Operators>,
     controller: Arc<Mutex<LoadController>>,
+    queue: Mutex<LookupQueue<QueuedQuery>>,
+    has_queued_query: Notify,
     backlog_percent: AtomicU8,
     pub balance: Mutex<OperatorBalance>,
+}
+
+struct QueuedQuery {
+    context: QueryContext,
+    /// In order of operator id.
+    key_ids: [KeyId; OPERATOR_COUNT],
+    client: Option<ClientId>,
+    received_at: tokio::time::Instant,
+    decision: oneshot::Sender<Decision<ReservedReplica>>,
+}
+
+impl Relay {
+    /// Waits until every member of `query` has a replica with credit, or until the queue gives up.
+    pub async fn reserve_replicas(
+        &self,
+        query: &RelayedQuery<'_>,
+        client: Option<ClientId>,
+    ) -> Decision<ReservedReplica> {
+        let ((decision, receiver), received_at) = (oneshot::channel(), tokio::time::Instant::now());
+        let mut key_ids = [KeyId::default(); OPERATOR_COUNT];
+        query.members.iter().for_each(|(operator, sealed)| key_ids[operator.index()] = sealed.key_id);
+        let queued = QueuedQuery { context: query.context, key_ids, client, received_at, decision };
+        let members = query.members.iter().map(|&(operator, _)| operator).collect();
+        {
+            let mut queue = self.admission.queue.lock();
+            let is_first = queue.is_empty();
+            queue.push_lookup(queued, members, is_continuation(query), received_at.into_std());
+            if is_first && self.dispatch_queries(&mut queue) {
+                self.admission.has_queued_query.notify_one();
+            }
+        }
+        receiver.await.unwrap_or(Decision::Overloaded)
+    }
+
+    /// Never returns.
+    pub async fn serve_queue(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(DISPATCH_INTERVAL).await;
+            if !self.dispatch_queries(&mut self.admission.queue.lock()) {
+                self.admission.has_queued_query.notified().await;
+            }
+        }
+    }
+
+    /// Returns whether queries are still waiting.
+    fn dispatch_queries(&self, queue: &mut LookupQueue<QueuedQuery>) -> bool {
+        let now = tokio::time::Instant::now();
+        let reserve_replica = |query: &QueuedQuery, id: OperatorId| {
+            let (operator, claim) = (self.operators.get_operator(id), CreditClaim::Ordinary(query.client));
+            let link = operator.choose_replica(&query.context, &query.key_ids[id.index()], claim, |_| Some(0), now)?;
+            if link.is_silent() && self.has_other_quorum(OperatorSet::from_iter([id]), query.received_at) {
+                return Err(Shortage::Unavailable);
+            }
+            let credit = link.lock_state().ok_or(Shortage::Unavailable)?.reserve_credit(&query.context, query.client);
+            Ok((link, credit))
+        };
+        let health = self.views.get_current().describe_health();
+        for (query, decision) in queue.dispatch_lookups(health, now.into_std(), reserve_replica) {
+            // The reader may have left, and the credit then returns.
+            _ = query.decision.send(decision);
+        }
+        !queue.is_empty()
+    }
+
+    /// Records that `operator` has refused a query as overloaded. Returns whether three operators are full or down.
+    pub fn record_overloaded_operator(&self, operator: OperatorId, now: Instant) -> bool {
+        let mut queue = self.admission.queue.lock();
+        queue.record_full_operator(operator, now);
+        queue.lacks_quorum(self.views.get_current().describe_health(), OperatorSet::default(), now)
+    }
+
+    /// Returns whether three operators are full, down or in `excluded`.
+    pub fn lacks_quorum(&self, excluded: OperatorSet, now: Instant) -> bool {
+        self.admission.queue.lock().lacks_quorum(self.views.get_current().describe_health(), excluded, now)
+    }
 }
 
 impl Admission {
     pub fn new(operators: Arc<Operators>, controller: Arc<Mutex<LoadController>>) -> Arc<Self> {
         controller.lock().set_grace_period(GRACE_PERIOD);
-        Arc::new(Self { operators, controller, backlog_percent: 0.into(), balance: Mutex::default() })
+        let (queue, (has_queued_query, backlog_percent, balance)) =
+            (Mutex::new(LookupQueue::new(Instant::now())), Default::default());
+        Arc::new(Self { operators, controller, queue, has_queued_query, backlog_percent, balance })
     }
 
     /// Never returns.
@@ -44,55 +133,47 @@ impl Admission {
             let backlogs = self.list_backlogs();
             self.backlog_percent.store(compute_quorum_backlog(backlogs), Relaxed);
             self.balance.lock().record_backlogs(backlogs);
+            let refused_fraction = self.queue.lock().compute_refused_fraction(Instant::now());
+            self.controller.lock().set_refused_fraction(refused_fraction);
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 
-    /// Records the arrival of a query, and returns whether to forward it.
-    pub fn admit_query(&self, gate_fraction: GateFraction, now: Instant) -> bool {
-        let delay = LoadController::DEFAULT_MAX_DELAY * self.backlog_percent.load(Relaxed).into() / 100;
+    /// Records the arrival of `query`, and returns whether the relay's own load allows it.
+    pub fn admit_query(&self, query: &RelayedQuery, gate_fraction: GateFraction, now: Instant) -> bool {
         let (priority, mut controller) = (rand::random(), self.controller.lock());
-        controller.record_query(priority, gate_fraction, delay, now);
-        gate_fraction.0.is_some() || priority >= controller.get_min_priority(gate_fraction, now)
+        controller.record_query(priority, gate_fraction, Duration::ZERO, now);
+        gate_fraction.0.is_some()
+            || is_continuation(query)
+            || priority >= controller.get_min_priority(gate_fraction, now)
     }
 
     /// Returns the largest backlog in the best quorum, and whether the relay sheds any lookups.
     pub fn describe_load(&self, now: Instant) -> (u8, bool) {
-        (self.backlog_percent.load(Relaxed), self.is_shedding(now))
+        let is_refusing = self.queue.lock().compute_refused_fraction(now) > 0.0;
+        (self.backlog_percent.load(Relaxed), is_refusing || self.controller.lock().get_admitted_fraction(now) < 1.0)
     }
 
-    /// Returns the age of the oldest query in the best quorum.
+    /// Returns the age of the oldest query in the best quorum, without a pause of the relay.
     pub fn measure_quorum_delay(&self, now: tokio::time::Instant) -> Duration {
         let mut ages = [None; OPERATOR_COUNT];
         OperatorId::all().for_each(|id| ages[id.index()] = self.operators.get_operator(id).measure_queue_age(now));
-        compute_quorum_backlog(ages)
+        compute_quorum_backlog(ages).min(now.into_std().saturating_duration_since(self.find_pause(now.into_std()).end))
     }
 
-    pub fn is_shedding(&self, now: Instant) -> bool {
-        self.controller.lock().get_admitted_fraction(now) < 1.0
+    /// Returns the relay's own latest pause that still matters.
+    pub fn find_pause(&self, now: Instant) -> Range<Instant> {
+        self.queue.lock().find_pause(now)
     }
 
     /// Returns `Some` if a query that is read at `now` may have waited through a long pause of the relay, and holds the time
     /// from which no query has. Most of those queries have no reader any more, and would displace the others at the operators.
     pub fn find_resumption_end(&self, now: Instant) -> Option<Instant> {
-        compute_resumption_end(self.controller.lock().find_pause(now), now)
-    }
-
-    /// Returns until when a query that arrives at `now` may wait for credit.
-    pub fn compute_credit_deadline(&self, now: Instant) -> Instant {
-        self.controller.lock().compute_grace_deadline(now)
+        compute_resumption_end(self.find_pause(now), now)
     }
 
     pub fn record_answer(&self, now: Instant) {
         self.controller.lock().record_answer(now);
-    }
-
-    /// Returns whether three operators are overloaded or down, given that `full_operators` have refused a query. Two cannot
-    /// make the relay shed a lookup: the reader then tries a quorum without them.
-    pub fn lacks_quorum(&self, full_operators: OperatorSet) -> bool {
-        let backlogs = self.list_backlogs();
-        let is_overloaded = |id: OperatorId| backlogs[id.index()].is_none_or(|percent| percent >= OVERLOAD_PERCENT);
-        (full_operators | OperatorSet::ALL.filter(is_overloaded)).len() > MAX_FAULT_COUNT
     }
 
     fn list_backlogs(&self) -> Backlogs {
@@ -101,6 +182,11 @@ impl Admission {
             .for_each(|id| backlogs[id.index()] = self.operators.get_operator(id).find_backlog_percent(now));
         backlogs
     }
+}
+
+/// Returns whether `query` is a part of a full query or completes early masks. Its lookup has then been admitted before.
+fn is_continuation(query: &RelayedQuery) -> bool {
+    query.members.len() < EARLY_MASK_COUNT
 }
 
 fn compute_resumption_end(pause: Range<Instant>, now: Instant) -> Option<Instant> {
@@ -122,19 +208,15 @@ mod tests {
         for (pause_ms, later_ms, expected) in [(2500, 0, true), (2500, 299, true), (2500, 300, false), (2400, 0, false)]
         {
             let start = Instant::now();
-            let (mut controller, resumed_at) = (
-                LoadController::new(LoadController::DEFAULT_MAX_DELAY, start),
-                start + Duration::from_millis(pause_ms),
-            );
-            controller.get_delay(resumed_at);
+            let resumed_at = start + Duration::from_millis(pause_ms);
             let now = resumed_at + Duration::from_millis(later_ms);
             let expected_end = expected.then(|| resumed_at + RESUMPTION_DURATION);
-            assert_eq!(compute_resumption_end(controller.find_pause(now), now), expected_end, "{pause_ms}, {later_ms}");
+            assert_eq!(compute_resumption_end(start..resumed_at, now), expected_end, "{pause_ms}, {later_ms}");
         }
     }
 
     #[test]
-    fn two_operators_that_are_down_or_claim_a_backlog_cause_no_shedding() {
+    fn two_operators_that_are_down_or_claim_a_backlog_do_not_raise_that_of_the_quorum() {
         for (faulty, expected_percent) in [
             ([Some(255), Some(255), Some(10)], 20),
             ([None, Some(255), Some(10)], 20),

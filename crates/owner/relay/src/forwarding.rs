@@ -7,18 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout_at};
-use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, xor_bytes};
+use tokio::time::{Instant, timeout_at};
+use tpir_credit::Decision;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, xor_bytes};
 use tpir_protocol::injected_faults::InjectedFaults;
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::relay::{RELAYED_QUERY_TIMEOUT, RelayedQuery};
-use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkRefusal};
+use tpir_protocol::relay_link::LinkRefusal;
 use tpir_protocol::sealing::PadNonce;
 use tpir_table::MatrixId;
 use tpir_transport::ClientId;
 
-use crate::link::{Link, OutgoingQuery, QueryEvent, QueryEventSender};
-use crate::operators::NoReplica;
+use crate::admission::ReservedReplica;
+use crate::link::{CreditClaim, Link, OutgoingQuery, QueryEvent, QueryEventSender};
 use crate::state::Relay;
 
 /// The limit on one operator's transmissions of a query.
@@ -27,9 +28,6 @@ const MAX_TRANSMISSION_COUNT: usize = 4;
 /// least the margin longer. Two liars cannot make the third answer earlier than every honest one.
 const LATE_FACTOR: u32 = 4;
 const MIN_LATE_MARGIN: Duration = Duration::from_millis(300);
-/// A quorum with an operator that has failed an audit probably leads to a full query, which adds to the load that makes a member
-/// late. Such a quorum counts only once a query has waited this long, since the operator may have recovered.
-const SUSPECT_QUORUM_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct CombinedAnswer {
     /// In the order of the query's members.
@@ -37,11 +35,16 @@ pub(crate) struct CombinedAnswer {
     pub sum: Vec<u8>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct ForwardingFailure {
-    pub operators: OperatorSet,
-    pub is_overloaded: bool,
-    pub is_version_refused: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ForwardingFailure {
+    /// These members have failed the query.
+    Fault {
+        operators: OperatorSet,
+        is_version_refused: bool,
+    },
+    /// These members lack credit, and five operators do not. That is nobody's fault.
+    NoCredit(OperatorSet),
+    Overloaded,
 }
 
 /// One relayed query in progress.
@@ -76,26 +79,22 @@ struct Transmission {
 
 impl Member {
     /// Doubles the latest transmission's timeout, once, if a later query has no answer either. The replica is then slow, which a
-    /// resend would make worse.
+    /// resend would make worse. While a long reply is arriving, it doubles the timeout every time.
     fn extend_timeout(&mut self, matrix: MatrixId, now: Instant) -> bool {
-        let Some(latest) = self.transmissions.last_mut().filter(|sent| !sent.is_overtaken && !sent.is_timeout_extended)
-        else {
-            return false;
-        };
-        latest.is_timeout_extended =
-            latest.link.lock_state().is_some_and(|state| state.can_detect_stall(matrix, latest.sent_at));
-        self.resend_at = latest.is_timeout_extended.then(|| now + (now - latest.sent_at));
-        latest.is_timeout_extended
+        let Some(latest) = self.transmissions.last_mut().filter(|sent| !sent.is_overtaken) else { return false };
+        let is_extended = latest.link.lock_state().is_some_and(|state| {
+            state.is_receiving_long_frame()
+                || !latest.is_timeout_extended && state.can_detect_stall(matrix, latest.sent_at)
+        });
+        latest.is_timeout_extended |= is_extended;
+        self.resend_at = is_extended.then(|| now + (now - latest.sent_at));
+        is_extended
     }
 }
 
 impl ForwardingFailure {
-    fn from_operator(operator: OperatorId, refusal: Option<Refusal>) -> Self {
-        Self {
-            operators: OperatorSet::from_iter([operator]),
-            is_overloaded: refusal == Some(Refusal::Overloaded),
-            is_version_refused: matches!(refusal, Some(Refusal::VersionExpired | Refusal::VersionUnknown)),
-        }
+    pub fn from_operators(operators: OperatorSet) -> Self {
+        Self::Fault { operators, is_version_refused: false }
     }
 }
 
@@ -120,12 +119,17 @@ pub(crate) async fn forward_query(
         late_at: None,
         received_at: Instant::now(),
     };
-    let links = forwarding.wait_for_first_replicas().await?;
+    let replicas = match relay.reserve_replicas(query, client).await {
+        Decision::Forward(replicas) => replicas,
+        Decision::Redirect(operators) => return Err(ForwardingFailure::NoCredit(operators)),
+        Decision::Unavailable(operators) => return Err(ForwardingFailure::from_operators(operators)),
+        Decision::Overloaded => return Err(ForwardingFailure::Overloaded),
+    };
     let started_at = Instant::now();
-    for (index, link) in links.into_iter().enumerate() {
+    for (index, replica) in replicas.into_iter().enumerate() {
         relay.operators.get_operator(query.members[index].0).record_first_transmission();
-        if !forwarding.transmit_query(index, link, started_at) {
-            return Err(ForwardingFailure::from_operator(query.members[index].0, Some(Refusal::Overloaded)));
+        if !forwarding.transmit_query(index, replica, started_at) {
+            return Err(forwarding.describe_failure(query.members[index].0, Some(Refusal::Overloaded), started_at));
         }
     }
     let deadline = started_at + RELAYED_QUERY_TIMEOUT;
@@ -144,42 +148,8 @@ pub(crate) async fn forward_query(
 }
 
 impl Forwarding<'_> {
-    /// Until the relay sheds, a quorum without credit is working off a pause or a failover, and the query waits for it.
-    async fn wait_for_first_replicas(&self) -> Result<Vec<Arc<Link>>, ForwardingFailure> {
-        let (admission, arrived_at) = (&self.relay.admission, Instant::now().into_std());
-        loop {
-            let now = Instant::now();
-            match self.choose_first_replicas(now) {
-                Err(failure)
-                    if failure.is_overloaded
-                        && now.into_std() < admission.compute_credit_deadline(arrived_at)
-                        && (admission.lacks_quorum(failure.operators) || !self.has_other_quorum(failure.operators))
-                        && !admission.is_shedding(now.into_std()) =>
-                {
-                    sleep(HEARTBEAT_INTERVAL).await
-                }
-                result => return result,
-            }
-        }
-    }
-
-    fn choose_first_replicas(&self, now: Instant) -> Result<Vec<Arc<Link>>, ForwardingFailure> {
-        let (mut links, mut failure) = (Vec::with_capacity(self.members.len()), ForwardingFailure::default());
-        for (index, &(operator, _)) in self.query.members.iter().enumerate() {
-            let member = OperatorSet::from_iter([operator]);
-            match self.choose_replica(index, now) {
-                Ok(link) if !is_silent(&link) || !self.has_other_quorum(member) => links.push(link),
-                result => {
-                    failure.operators |= member;
-                    failure.is_overloaded |= result.is_err_and(|reason| reason == NoReplica::Overloaded);
-                }
-            }
-        }
-        if failure.operators.is_empty() { Ok(links) } else { Err(failure) }
-    }
-
     /// Prefers the replicas that have received the query least often, and skips those that have failed it.
-    fn choose_replica(&self, index: usize, now: Instant) -> Result<Arc<Link>, NoReplica> {
+    fn choose_replica(&self, index: usize, claim: CreditClaim, now: Instant) -> Option<Arc<Link>> {
         let ((operator, sealed), transmissions) = (&self.query.members[index], &self.members[index].transmissions);
         let rank_link = |link: &Arc<Link>| {
             let mut earlier = transmissions.iter().filter(|transmission| Arc::ptr_eq(&transmission.link, link));
@@ -187,23 +157,18 @@ impl Forwarding<'_> {
                 (!transmission.has_failed).then_some(count + usize::from(!transmission.is_overtaken))
             })
         };
-        self.relay.operators.get_operator(*operator).choose_replica(
-            &self.query.context,
-            &sealed.key_id,
-            self.client,
-            rank_link,
-            now,
-        )
+        let operator = self.relay.operators.get_operator(*operator);
+        operator.choose_replica(&self.query.context, &sealed.key_id, claim, rank_link, now).ok()
     }
 
     /// Returns whether `link` has taken the query of the member at `index`.
-    fn transmit_query(&mut self, index: usize, link: Arc<Link>, now: Instant) -> bool {
+    fn transmit_query(&mut self, index: usize, (link, credit): ReservedReplica, now: Instant) -> bool {
         let (member, faults) = (&mut self.members[index], self.faults);
         let transmission_index = member.transmissions.len();
         let query = OutgoingQuery {
             context: self.query.context,
             sealed: self.query.members[index].1,
-            client: self.client,
+            credit,
             is_resend: transmission_index > 0,
             stall: (faults.stall_share > 0.0 && rand::random::<f64>() < faults.stall_share)
                 .then_some(faults.stall_duration),
@@ -226,12 +191,15 @@ impl Forwarding<'_> {
     /// Returns whether a replica that is not silent has taken the query again. Only `is_late` resends need budget.
     fn resend_query(&mut self, index: usize, is_late: bool, now: Instant) -> bool {
         let operator = self.relay.operators.get_operator(self.query.members[index].0);
-        let link = self.choose_replica(index, now).ok().filter(|link| {
+        let claim = if is_late { CreditClaim::LateResend } else { CreditClaim::Ordinary(self.client) };
+        let link = self.choose_replica(index, claim, now).filter(|link| {
             self.members[index].transmissions.len() < MAX_TRANSMISSION_COUNT
-                && !is_silent(link)
+                && !link.is_silent()
                 && (!is_late || operator.try_spend_resend())
         });
-        let is_sent = link.is_some_and(|link| self.transmit_query(index, link, now));
+        let credit =
+            link.as_ref().and_then(|link| Some(link.lock_state()?.reserve_credit(&self.query.context, self.client)));
+        let is_sent = link.zip(credit).is_some_and(|replica| self.transmit_query(index, replica, now));
         self.relay.metrics.resends.inc_by(is_sent.into());
         is_sent
     }
@@ -260,19 +228,38 @@ impl Forwarding<'_> {
             }
             // The reader may be at fault, and then every replica would reply alike.
             QueryEvent::Answer { .. } | QueryEvent::Refused(LinkRefusal::Invalid) => {
-                return Err(ForwardingFailure::from_operator(operator, None));
+                return Err(self.describe_failure(operator, None, now));
             }
             QueryEvent::Refused(LinkRefusal::Query(refusal)) => Some(refusal),
             QueryEvent::Refused(LinkRefusal::UnknownKey) | QueryEvent::Lost | QueryEvent::Silent => None,
         };
         let transmissions = &mut self.members[index].transmissions;
+        if refusal == Some(Refusal::Overloaded) {
+            // The query was within the credit that the replica had granted.
+            transmissions[transmission_index].link.avoid_replica(now);
+        }
         transmissions[transmission_index].has_failed |= !matches!(event, QueryEvent::Silent);
         let open_links =
             Vec::from_iter(transmissions.iter().filter(|sent| !sent.has_failed).map(|sent| sent.link.clone()));
-        let can_succeed = open_links.iter().any(|link| !is_silent(link))
+        let can_succeed = open_links.iter().any(|link| !link.is_silent())
             || self.resend_query(index, false, now)
             || !open_links.is_empty() && !self.has_other_quorum(OperatorSet::from_iter([operator]));
-        if can_succeed { Ok(()) } else { Err(ForwardingFailure::from_operator(operator, refusal)) }
+        if can_succeed { Ok(()) } else { Err(self.describe_failure(operator, refusal, now)) }
+    }
+
+    /// Also names the other members that are silent, so that the reader's next quorum includes none of them.
+    fn describe_failure(&self, operator: OperatorId, refusal: Option<Refusal>, now: Instant) -> ForwardingFailure {
+        if refusal == Some(Refusal::Overloaded) && self.relay.record_overloaded_operator(operator, now.into_std()) {
+            return ForwardingFailure::Overloaded;
+        }
+        let is_silent = |member: &Member| {
+            member.nonce.is_none() && member.transmissions.last().is_some_and(|sent| sent.link.is_silent())
+        };
+        let silent_members = self.query.members.iter().zip(&self.members).filter(|(_, member)| is_silent(member));
+        ForwardingFailure::Fault {
+            operators: silent_members.map(|((id, _), _)| *id).chain([operator]).collect(),
+            is_version_refused: matches!(refusal, Some(Refusal::VersionExpired | Refusal::VersionUnknown)),
+        }
     }
 
     fn add_answer(&mut self, index: usize, nonce: PadNonce, padded_answers: &[u8], latency: Duration, now: Instant) {
@@ -291,6 +278,12 @@ impl Forwarding<'_> {
 
     fn handle_timers(&mut self, deadline: Instant) -> Result<(), ForwardingFailure> {
         let (now, operators) = (Instant::now(), self.list_unanswered());
+        let resumed_at = Instant::from_std(self.relay.admission.find_pause(now.into_std()).end);
+        if resumed_at > self.received_at && now < resumed_at + MIN_LATE_MARGIN && now < deadline {
+            // The answers may have arrived during the relay's own pause.
+            let timers = self.members.iter_mut().flat_map(|member| &mut member.resend_at).chain(&mut self.late_at);
+            timers.for_each(|time| *time = (*time).max(resumed_at + MIN_LATE_MARGIN));
+        }
         let is_due = self.late_at.is_some_and(|time| now >= time);
         if is_due {
             // An operator of the other quorum may be silent only for a moment.
@@ -299,8 +292,11 @@ impl Forwarding<'_> {
         let is_late = is_due && self.has_other_quorum(operators);
         if is_late || now >= deadline {
             let unanswered = self.members.iter().filter(|member| member.nonce.is_none());
-            unanswered.flat_map(|member| &member.transmissions).for_each(|sent| sent.link.avoid_replica(now));
-            return Err(ForwardingFailure { operators, ..ForwardingFailure::default() });
+            let transmissions = unanswered.flat_map(|member| &member.transmissions);
+            transmissions
+                .filter(|_| is_late || resumed_at <= self.received_at)
+                .for_each(|sent| sent.link.avoid_replica(now));
+            return Err(ForwardingFailure::from_operators(operators));
         }
         for index in 0..self.members.len() {
             let member = &mut self.members[index];
@@ -318,16 +314,7 @@ impl Forwarding<'_> {
         members.filter(|(_, member)| member.nonce.is_none()).map(|((operator, _), _)| *operator).collect()
     }
 
-    /// Returns whether the reader can do without `operators`, if need be at an older version. Otherwise it is better to wait for them.
     fn has_other_quorum(&self, operators: OperatorSet) -> bool {
-        let (now, mut others) = (Instant::now(), self.relay.views.get_current().responsive_operators - operators);
-        if now < self.received_at + SUSPECT_QUORUM_DELAY {
-            others = others - self.relay.operators.list_suspects(now);
-        }
-        others.len() >= QUORUM_SIZE
+        self.relay.has_other_quorum(operators, self.received_at)
     }
-}
-
-fn is_silent(link: &Link) -> bool {
-    link.lock_state().is_none_or(|state| state.is_silent())
 }

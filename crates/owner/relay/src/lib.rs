@@ -86,6 +86,8 @@ async fn serve(Config { relay: settings, node }: Config) -> Result<()> {
     };
     let page = add_parts_header(page, views.clone());
     node.set_readiness_check(move || views.get_current().is_usable());
-    let router = create_router(Arc::new(relay)).merge(page);
+    let relay = Arc::new(relay);
+    tokio::spawn(relay.clone().serve_queue());
+    let router = create_router(relay).merge(page);
     node.serve_with_client_limits(router, &settings.client_limits, settings.proxy.as_ref()).await
 }

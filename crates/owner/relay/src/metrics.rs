@@ -35,7 +35,7 @@ impl Metrics {
             }),
             queries: node.register_metric(
                 "relay_queries",
-                "Readers' queries by outcome: answered, overloaded or failed",
+                "Readers' queries by outcome: answered, overloaded, redirected or failed",
                 Family::default(),
             ),
             samples: node.register_metric(

@@ -10,15 +10,15 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
+use tpir_credit::Shortage;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet};
 use tpir_protocol::deployment::{OperatorDescriptor, split_address};
 use tpir_protocol::lookup::{MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT};
 use tpir_protocol::sealing::{KeyId, QueryContext};
 use tpir_server_runtime::{Node, RootState};
-use tpir_transport::ClientId;
 
 use crate::avoidance::Avoidance;
-use crate::link::Link;
+use crate::link::{CreditClaim, Link};
 use crate::replica_choice::draw_replica;
 use crate::work_budget::WorkBudget;
 
@@ -45,15 +45,6 @@ pub(crate) struct Operator {
     work_budget: Arc<WorkBudget>,
     resend_budget: Mutex<f64>,
     suspicion: Mutex<Avoidance>,
-}
-
-/// Why an operator cannot take a query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum NoReplica {
-    /// No open link serves a version and holds the query's key, except silent ones without credit.
-    Unavailable,
-    /// Some do, but they have used their credit.
-    Overloaded,
 }
 
 /// The tasks that run one operator's links, under one CA.
@@ -142,23 +133,24 @@ impl Operator {
         }
     }
 
-    /// Returns the best replica that `rank_link` does not exclude with `None`. Lower ranks are better.
+    /// Returns the best replica that `rank_link` does not exclude with `None`. Lower ranks are better. The operator is
+    /// unavailable if no open link serves a version and holds the query's key, except silent ones without credit.
     pub fn choose_replica(
         &self,
         context: &QueryContext,
         key_id: &KeyId,
-        client: Option<ClientId>,
+        claim: CreditClaim,
         rank_link: impl Fn(&Arc<Link>) -> Option<usize>,
         now: Instant,
-    ) -> Result<Arc<Link>, NoReplica> {
-        let (links, mut failure) = (self.links.load(), NoReplica::Unavailable);
+    ) -> Result<Arc<Link>, Shortage> {
+        let (links, mut failure) = (self.links.load(), Shortage::Unavailable);
         let candidates = links.iter().filter_map(|link| {
             let (rank, state) = (rank_link(link)?, link.lock_state()?);
             let newest_version = state.get_newest_version().filter(|_| state.status.key_ids.contains(key_id))?;
-            if !state.has_credit(context.share_count, client) {
+            if !state.has_credit(claim, now) {
                 // A silent replica may be cut off from this relay alone, and readers should then go direct.
                 if !state.is_silent() {
-                    failure = NoReplica::Overloaded;
+                    failure = Shortage::Lookup;
                 }
                 return None;
             }
@@ -167,21 +159,29 @@ impl Operator {
             Some(((state.is_silent(), is_lagging, rank, is_undesirable), state.describe_load(context.matrix), link))
         });
         let mut candidates = Vec::from_iter(candidates);
+        if candidates.is_empty() && failure == Shortage::Lookup && !self.has_credit(now) {
+            return Err(Shortage::Operator);
+        }
         let best_order = candidates.iter().map(|&(order, ..)| order).min().ok_or(failure)?;
         candidates.retain(|&(order, ..)| order == best_order);
         let index = draw_replica(candidates.iter().map(|&(_, load, _)| load)).ok_or(failure)?;
         Ok(candidates[index].2.clone())
     }
 
+    fn has_credit(&self, now: Instant) -> bool {
+        let links = self.links.load();
+        let mut states = links.iter().filter_map(|link| link.lock_state());
+        states.any(|state| state.is_serving() && state.has_credit(CreditClaim::Ordinary(None), now))
+    }
+
     /// Returns the backlog of the replica that is likeliest to get the next query, or `None` if none serves and replies.
+    /// An avoided replica counts as full. Its penalty then decays over seconds, so its first lookups are few and probe it.
     pub fn find_backlog_percent(&self, now: Instant) -> Option<u8> {
         let links = self.links.load();
         let states = links.iter().filter_map(|link| link.lock_state());
-        let serving = states.filter(|state| !state.is_silent() && state.get_newest_version().is_some());
-        let backlogs = serving.map(|state| {
-            let backlog_percent =
-                state.estimate_backlog_percent(now).max(if state.has_credit(1, None) { 0 } else { 100 });
-            (state.is_undesirable(now), backlog_percent)
+        let backlogs = states.filter(|state| state.is_serving()).map(|state| {
+            let is_full = state.is_undesirable(now) || !state.has_credit(CreditClaim::Ordinary(None), now);
+            (state.is_undesirable(now), state.estimate_backlog_percent(now).max(if is_full { 100 } else { 0 }))
         });
         backlogs.min().map(|(_, backlog_percent)| backlog_percent)
     }

@@ -10,13 +10,15 @@ use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
-use tpir_pir::EARLY_MASK_COUNT;
+use tpir_pir::{EARLY_MASK_COUNT, OperatorSet};
 use tpir_protocol::encode;
 use tpir_protocol::injected_faults::{INJECTED_FAULTS_HEADER, InjectedFaults};
 use tpir_protocol::relay::{
     MAX_RELAYED_QUERY_BYTES, PART_PATH_PREFIX, PARTS_HEADER, RELAYED_QUERY_PATH, RelayedOutcome, RelayedQuery,
     RelayedReply, VIEW_PATH, get_complete_view_path,
 };
+use tpir_protocol::relay_link::HEARTBEAT_INTERVAL;
+use tpir_protocol::sealing::QueryContext;
 use tpir_server_runtime::{GateFraction, Rejection, decode_request, read_request};
 use tpir_table::{Hash, MatrixId, VerifiedManifest};
 use tpir_transport::ClientId;
@@ -31,6 +33,8 @@ const VIEW_CACHE_CONTROL: &str = "max-age=0, s-maxage=1";
 const PART_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 /// Credit returns as fast as the operators answer, so the wait is short.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Another relay may offer a version this long before this one does.
+const MAX_VERSION_WAIT: Duration = Duration::from_millis(200);
 
 /// A body with its `Cache-Control` header.
 type CacheableReply = ([(HeaderName, &'static str); 1], Bytes);
@@ -100,36 +104,42 @@ async fn answer_query(
     let result = if let Some(resumption_end) = relay.admission.find_resumption_end(received_at) {
         // A reader that is still waiting repeats its query, which must arrive after that time.
         tokio::time::sleep_until(resumption_end.into()).await;
-        Some(Err(ForwardingFailure::default()))
-    } else if !relay.admission.admit_query(gate_fraction, received_at) {
-        None
-    } else if !has_known_geometry(relay, &query) {
-        // Another relay may have offered the reader a new layout. The reply's view tells it what this one serves.
-        Some(Err(ForwardingFailure { is_version_refused: true, ..ForwardingFailure::default() }))
+        Err(ForwardingFailure::from_operators(OperatorSet::default()))
+    } else if !relay.admission.admit_query(&query, gate_fraction, received_at) {
+        Err(ForwardingFailure::Overloaded)
+    } else if !wait_for_version(relay, &query.context).await || !has_known_geometry(relay, &query) {
+        // Another relay may have offered the reader a new layout or version. The reply's view tells it what this one serves.
+        Err(ForwardingFailure::Fault { operators: OperatorSet::default(), is_version_refused: true })
     } else if let Some(None) = operator_permit {
-        Some(Err(ForwardingFailure { operators: lone_member.into_iter().collect(), ..ForwardingFailure::default() }))
+        Err(ForwardingFailure::NoCredit(lone_member.into_iter().collect()))
     } else if let Some(_reservation) = relay.query_memory.reserve_bytes(client, memory_bytes) {
         if query.context.is_full {
             start_comparison(relay, query.context, &faults);
         }
-        Some(forward_query(relay, &query, Some(client).filter(|client| client.is_public()), &faults).await)
+        forward_query(relay, &query, Some(client).filter(|client| client.is_public()), &faults).await
     } else {
-        None
+        Err(ForwardingFailure::Overloaded)
     };
-    let outcome = match &result {
-        Some(Ok(CombinedAnswer { nonces, sum })) => {
+    let outcome = match result {
+        Ok(CombinedAnswer { ref nonces, ref sum }) => {
             relay.metrics.count_query("answered");
             relay.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
             relay.admission.record_answer(Instant::now());
             sample_query(relay, &query, &faults, false);
             RelayedOutcome::Answer { nonces: nonces.clone(), sum }
         }
-        Some(Err(failure)) if !(failure.is_overloaded && relay.admission.lacks_quorum(failure.operators)) => {
+        Err(ForwardingFailure::Fault { operators, is_version_refused }) => {
             relay.metrics.count_query("failed");
-            sample_query(relay, &query, &faults, true);
-            RelayedOutcome::Failed { operators: failure.operators, is_version_refused: failure.is_version_refused }
+            if !operators.is_empty() {
+                sample_query(relay, &query, &faults, true);
+            }
+            RelayedOutcome::Failed { operators, is_version_refused }
         }
-        Some(Err(_)) | None => {
+        Err(ForwardingFailure::NoCredit(operators)) => {
+            relay.metrics.count_query("redirected");
+            RelayedOutcome::Failed { operators, is_version_refused: false }
+        }
+        Err(ForwardingFailure::Overloaded) => {
             relay.metrics.count_query("overloaded");
             RelayedOutcome::Overloaded { retry_after_ms: RETRY_AFTER.as_millis() as u32 }
         }
@@ -144,6 +154,25 @@ fn has_known_geometry(relay: &Relay, query: &RelayedQuery) -> bool {
     let is_match =
         |manifest: &VerifiedManifest| matches_geometry(query, manifest.matrices[query.context.matrix].geometry);
     relay.views.get_current().recent_manifests.iter().any(is_match)
+}
+
+/// Returns whether an operator can answer or refuse a query with `context` at once. It would hold the credit of a query for a future
+/// version while it waits for that, so the relay waits instead. An older manifest may be one that only another relay has offered.
+async fn wait_for_version(relay: &Relay, context: &QueryContext) -> bool {
+    let check_version = || {
+        let view = relay.views.get_current();
+        let is_named = |manifest: &&VerifiedManifest| manifest.hash() == context.manifest_hash;
+        let named_version = view.recent_manifests.iter().find(is_named).map(|manifest| manifest.version);
+        let has_newer_version = || view.recent_manifests.iter().any(|manifest| manifest.version >= context.version);
+        named_version.map(|version| version == context.version).or_else(|| has_newer_version().then_some(true))
+    };
+    let deadline = Instant::now() + MAX_VERSION_WAIT;
+    loop {
+        match check_version() {
+            None if Instant::now() < deadline => tokio::time::sleep(HEARTBEAT_INTERVAL).await,
+            result => return result == Some(true),
+        }
+    }
 }
 
 fn parse_injected_faults(relay: &Relay, headers: &HeaderMap) -> Result<InjectedFaults, Rejection> {

@@ -137,7 +137,7 @@ impl LinkProxy {
         };
         tokio::select! {
             result = exchange_frames(stream, MAX_LINK_REQUEST_BYTES, outgoing_replies, handle_request) => result,
-            result = run_relay_link(&self.server_address, &self.relay_tls, outgoing_requests, handle_reply) => result,
+            result = run_relay_link(&self.server_address, &self.relay_tls, outgoing_requests, drop, handle_reply) => result,
         }
     }
 }

@@ -15,13 +15,14 @@ use futures::future::BoxFuture;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
+use tpir_credit::{CreditPool, LinkCredit, ShareReservation};
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkReply, LinkRequest, MAX_LINK_REQUEST_BYTES};
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::LinkStream;
 use tpir_transport::{BoxError, exchange_frames};
 
-use self::credit::{CreditPool, LinkCredit, ShareReservation};
+use self::credit::compute_total_credit;
 pub(crate) use self::keys::SealingKeys;
 use self::status::StatusSender;
 use crate::dispatch::Dispatcher;
@@ -35,6 +36,7 @@ pub(crate) struct RelayService {
     dispatcher: Arc<Dispatcher>,
     keys: Arc<SealingKeys>,
     credit_pool: Arc<CreditPool>,
+    max_delay: Duration,
 }
 
 /// One relay's connection.
@@ -62,7 +64,7 @@ impl AsRef<[u8]> for ReservedReply {
 impl RelayService {
     /// `max_delay` is the `max_backlog_ms` setting.
     pub(crate) fn new(dispatcher: Arc<Dispatcher>, keys: Arc<SealingKeys>, max_delay: Duration) -> Arc<Self> {
-        Arc::new(Self { dispatcher, keys, credit_pool: CreditPool::new(max_delay) })
+        Arc::new(Self { dispatcher, keys, credit_pool: Arc::default(), max_delay })
     }
 
     /// Returns when the link has closed.
@@ -105,9 +107,11 @@ impl Link {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.silent_heartbeat_count.fetch_add(1, Relaxed) < MAX_SILENT_HEARTBEAT_COUNT {
             interval.tick().await;
-            let (query_cost, _) = self.service.dispatcher.local.measure_scan();
-            let backlog_percent = self.credit.compute_backlog_percent(query_cost);
-            let (credit, received_id) = (self.credit.update_grant(query_cost), self.received_id.load(Relaxed));
+            let RelayService { dispatcher, credit_pool, max_delay, .. } = &*self.service;
+            let (query_cost, _) = dispatcher.local.measure_scan();
+            let total_credit = compute_total_credit(*max_delay, query_cost, dispatcher.shard.count);
+            let backlog_percent = credit_pool.compute_backlog_percent(total_credit);
+            let (credit, received_id) = (self.credit.update_grant(total_credit), self.received_id.load(Relaxed));
             self.send_reply(&LinkReply::Heartbeat { credit, backlog_percent, received_id });
             status_sender.send_changes(&self.service, |reply| self.send_reply(reply));
         }
@@ -125,7 +129,7 @@ impl Link {
             LinkRequest::KeepAlive => Ok(None),
             LinkRequest::Query { id, context, is_resend, sealed } => {
                 // Nothing is spent on a query beyond the credit, not even its decryption.
-                let Some(reservation) = self.credit.reserve_shares(context.share_count) else {
+                let Some(reservation) = self.credit.reserve_shares(context.share_count, context.is_full) else {
                     metrics.count_relayed_query(Some(Refusal::Overloaded.into()));
                     self.send_reply(&LinkReply::Refused { id, refusal: Refusal::Overloaded.into() });
                     return Ok(None);
@@ -142,7 +146,7 @@ impl Link {
                 })))
             }
             LinkRequest::Metadata { id, request } => {
-                let Some(reservation) = self.credit.reserve_shares(1) else {
+                let Some(reservation) = self.credit.reserve_shares(1, false) else {
                     self.send_reply(&LinkReply::Metadata { id, reply: Err(Refusal::Overloaded) });
                     return Ok(None);
                 };
@@ -159,7 +163,8 @@ impl Link {
     }
 
     fn send_reserved_reply(&self, reply: &LinkReply, reservation: ShareReservation) {
-        self.queue_frame(Bytes::from_owner(ReservedReply { bytes: encode(reply), _reservation: reservation }));
+        let reply = ReservedReply { bytes: encode(reply), _reservation: reservation.into_answered() };
+        self.queue_frame(Bytes::from_owner(reply));
     }
 
     fn queue_frame(&self, frame: Bytes) {

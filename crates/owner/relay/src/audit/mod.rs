@@ -25,7 +25,7 @@ use tpir_protocol::sealing::{QueryContext, SealedQuery};
 use tpir_table::{VerifiedManifest, verify_row};
 
 use self::verdict::{AuditedMask, find_outliers, find_suspects};
-use crate::forwarding::forward_query;
+use crate::forwarding::{ForwardingFailure, forward_query};
 use crate::sampler::draw_sample_interval;
 use crate::state::Relay;
 
@@ -101,10 +101,11 @@ impl Sample {
             let masks = Vec::from_iter(queries.iter().map(|(_, masks)| masks[index].as_bytes())).concat();
             self.fetch_answers(member, self.context, masks, geometry.answer_bytes())
         });
-        let replies = join_all(requests).await;
+        let (started_at, replies) = (Instant::now(), join_all(requests).await);
         let members = self.quorum.members().into_iter().zip(&replies);
-        self.avoid_operators(members.filter(|(_, reply)| reply.is_none()).map(|(member, _)| member).collect());
-        let replies: Vec<Vec<Vec<u8>>> = replies.into_iter().collect::<Option<_>>()?;
+        let faulty_members = members.filter(|(_, reply)| matches!(reply, Err(ForwardingFailure::Fault { .. })));
+        self.avoid_operators(faulty_members.map(|(member, _)| member).collect(), started_at);
+        let replies: Vec<Vec<Vec<u8>>> = replies.into_iter().collect::<Result<_, _>>().ok()?;
         for (share_index, (row_index, masks)) in queries.iter().enumerate() {
             let answers = std::array::from_fn(|index| replies[index][share_index].as_slice());
             if verify_row(&self.manifest, matrix, *row_index, combine_mask_answers(answers)).is_none() {
@@ -119,11 +120,15 @@ impl Sample {
         Some("verified")
     }
 
-    /// A reader can make an operator refuse its own query, but not the relay's. In a general overload, nobody is at fault.
-    fn avoid_operators(&self, unanswered: OperatorSet) {
-        if !unanswered.is_empty() && !self.relay.admission.lacks_quorum(unanswered) {
-            let operators = unanswered.iter().map(|id| self.relay.operators.get_operator(id));
-            operators.for_each(|operator| operator.avoid_replicas(self.context.version, Instant::now()));
+    /// A reader can make an operator refuse its own query, but not the relay's. Nobody is at fault in a general overload, or if
+    /// the relay itself has paused since `started_at`.
+    fn avoid_operators(&self, faulty: OperatorSet, started_at: Instant) {
+        let now = Instant::now();
+        let has_paused = self.relay.admission.find_pause(now.into_std()).end > started_at.into_std();
+        if !has_paused && !self.relay.lacks_quorum(faulty, now.into_std()) {
+            faulty
+                .iter()
+                .for_each(|id| self.relay.operators.get_operator(id).avoid_replicas(self.context.version, now));
         }
     }
 
@@ -143,7 +148,7 @@ impl Sample {
         let share = convert_mask_to_share(mask.as_bytes());
         let requests = OperatorId::all().map(|operator| {
             let reply = self.fetch_answers(operator, context, share.clone(), answer_bytes);
-            async move { Some((operator, reply.await?.pop()?)) }
+            async move { Some((operator, reply.await.ok()?.pop()?)) }
         });
         join_all(requests).await.into_iter().flatten().collect()
     }
@@ -155,20 +160,23 @@ impl Sample {
         context: QueryContext,
         shares: Vec<u8>,
         answer_bytes: usize,
-    ) -> Option<Vec<Vec<u8>>> {
-        let key = self.relay.views.get_current().keys[operator.index()].clone()?;
-        let (ciphertext, pad_secret) = key.seal_shares(&context, &shares, &mut rand::rng()).ok()?;
+    ) -> Result<Vec<Vec<u8>>, ForwardingFailure> {
+        let fault = ForwardingFailure::from_operators(OperatorSet::from_iter([operator]));
+        let key = self.relay.views.get_current().keys[operator.index()].clone().ok_or(fault)?;
+        let (ciphertext, pad_secret) = key.seal_shares(&context, &shares, &mut rand::rng()).map_err(|_| fault)?;
         let query = RelayedQuery {
             context,
-            answer_bytes: (answer_bytes * usize::from(context.share_count)).try_into().ok()?,
+            answer_bytes: (answer_bytes * usize::from(context.share_count)).try_into().map_err(|_| fault)?,
             needs_view: false,
             members: vec![(operator, SealedQuery { key_id: key.get_id(), ciphertext: &ciphertext })],
         };
-        let reply = timeout(ANSWER_TIMEOUT, forward_query(&self.relay, &query, None, &self.faults)).await.ok()?.ok()?;
+        let reply = timeout(ANSWER_TIMEOUT, forward_query(&self.relay, &query, None, &self.faults))
+            .await
+            .map_err(|_| fault)??;
         let mut answers = Vec::from_iter(reply.sum.chunks(answer_bytes).map(Vec::from));
         for (share_index, answer) in (0..).zip(&mut answers) {
             pad_secret.remove_pad(&reply.nonces[0], share_index, answer);
         }
-        Some(answers)
+        Ok(answers)
     }
 }

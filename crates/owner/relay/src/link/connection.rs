@@ -1,6 +1,5 @@
 //! Keeps a link connected, and applies the frames that its scan server sends. The server may be a liar.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -93,14 +92,15 @@ impl Link {
             let cost = self.handle_frame(frame, root, operator)?;
             Ok(ReadPause(cost.and_then(|cost| budget.charge_cost(cost, Instant::now()))))
         };
+        let record_bytes = |byte_count| self.update_liveness(|state| state.liveness.record_bytes(byte_count));
         tokio::select! {
             biased;
-            result = run_relay_link(&self.address, tls, outgoing_frames, handle_frame) => result,
+            result = run_relay_link(&self.address, tls, outgoing_frames, record_bytes, handle_frame) => result,
             error = self.monitor_replica(&requests) => Err(error.into()),
         }
     }
 
-    /// Counts intervals instead of time, so that a pause of the relay itself makes no replica silent. Returns the reason to close.
+    /// Returns the reason to close the link.
     async fn monitor_replica(&self, requests: &mpsc::Sender<Bytes>) -> &'static str {
         let (mut heartbeats, mut keep_alives) = (interval(HEARTBEAT_INTERVAL), interval(KEEP_ALIVE_INTERVAL));
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -127,34 +127,26 @@ impl Link {
         }
     }
 
-    /// Returns the number of intervals since the last frame.
+    /// Returns the number of intervals since the link's last progress.
     fn record_heartbeat_interval(&self) -> u32 {
-        let Some(mut state) = self.lock_state() else { return 0 };
-        let previous_count = state.count_silent_intervals();
-        state.missed_heartbeat_count += 1;
-        self.report_silence(&state, previous_count);
-        state.missed_heartbeat_count
+        self.update_liveness(|state| state.liveness.record_interval())
     }
 
-    fn record_received_id(&self, state: &mut LinkState, received_id: RequestId) {
-        let previous_count = state.count_silent_intervals();
-        let is_blocked = received_id == state.received_id && received_id < state.last_request_id;
-        state.unconfirmed_heartbeat_count =
-            if is_blocked { state.unconfirmed_heartbeat_count.saturating_add(1) } else { 0 };
-        state.received_id = received_id;
-        self.report_silence(state, previous_count);
-    }
-
-    /// Tells the pending queries if the replica has become silent or down since it had `previous_count` silent intervals.
-    fn report_silence(&self, state: &LinkState, previous_count: u32) {
-        let new_counts = previous_count + 1..=state.count_silent_intervals();
-        let is_down = new_counts.contains(&DOWN_HEARTBEAT_COUNT);
-        if is_down || new_counts.contains(&1) {
+    /// Applies `update`, and reports it if the replica has become silent or down, or is no longer silent.
+    fn update_liveness<T: Default>(&self, update: impl FnOnce(&mut LinkState) -> T) -> T {
+        let Some(mut state) = self.lock_state() else { return T::default() };
+        let previous_count = state.liveness.count_silent_intervals();
+        let result = update(&mut state);
+        let count = state.liveness.count_silent_intervals();
+        if count > previous_count && [1, DOWN_HEARTBEAT_COUNT].contains(&count) {
             for query in state.pending_queries.values() {
-                _ = query.events.send((query.tag, if is_down { QueryEvent::Lost } else { QueryEvent::Silent }));
+                _ = query.events.send((query.tag, if count == 1 { QueryEvent::Silent } else { QueryEvent::Lost }));
             }
             self.changes.notify_one();
+        } else if count < previous_count {
+            self.changes.notify_one();
         }
+        result
     }
 
     /// Returns the cost of `frame`, unless it is the reply to a pending request.
@@ -175,11 +167,12 @@ impl Link {
         if state.is_silent() || matches!(reply, LinkReply::Status(_) | LinkReply::Key(_) | LinkReply::Root(_)) {
             self.changes.notify_one();
         }
-        state.missed_heartbeat_count = 0;
+        state.liveness.record_frame();
         match reply {
             LinkReply::Heartbeat { credit, backlog_percent, received_id } => {
                 (state.credit, state.backlog_percent) = (credit.min(MAX_CREDIT), backlog_percent);
-                self.record_received_id(&mut state, received_id);
+                let last_request_id = state.last_request_id;
+                state.liveness.record_heartbeat(received_id, last_request_id);
             }
             LinkReply::Status(status) => state.status = status,
             LinkReply::Key(key) => state.announced_key = Some(key),
@@ -231,13 +224,6 @@ impl Link {
 impl LinkState {
     fn finish_query(&mut self, id: RequestId, event: QueryEvent) {
         let Some(query) = self.pending_queries.remove(&id) else { return };
-        self.pending_share_count -= u32::from(query.context.share_count);
-        if let Some(Entry::Occupied(mut entry)) = query.client.map(|client| self.client_share_counts.entry(client)) {
-            *entry.get_mut() -= u32::from(query.context.share_count);
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
         let (order, latency) =
             (&mut self.queue_orders[query.context.matrix], &mut self.latencies[query.context.matrix]);
         order.remove_query(id);
@@ -248,7 +234,8 @@ impl LinkState {
                 _ = overtaken.events.send((overtaken.tag, QueryEvent::Overtaken));
             }
             if !query.context.is_full {
-                latency.record_sample(query.sent_at.elapsed());
+                let now = Instant::now();
+                latency.record_sample(now - query.sent_at, now);
             }
         }
         // The receiver is gone if another replica has answered first, or if the reader has left.
@@ -264,9 +251,14 @@ mod tests {
     use tpir_transport::ClientId;
 
     use super::*;
-    use crate::link::{OutgoingQuery, QueryEventSender};
+    use crate::link::{CreditClaim, OutgoingQuery, QueryEventSender};
 
-    fn create_query(client: Option<ClientId>, events: &QueryEventSender, tag: usize) -> OutgoingQuery<'_> {
+    fn create_query<'a>(
+        link: &Link,
+        client: Option<ClientId>,
+        events: &'a QueryEventSender,
+        tag: usize,
+    ) -> OutgoingQuery<'a> {
         let context = QueryContext {
             version: 1,
             manifest_hash: [0; 32],
@@ -275,7 +267,17 @@ mod tests {
             share_count: 1,
         };
         let sealed = SealedQuery { key_id: [0; 32], ciphertext: &[] };
-        OutgoingQuery { context, sealed, client, is_resend: false, stall: None, events, tag }
+        let credit = link.lock_state().unwrap().reserve_credit(&context, client);
+        OutgoingQuery { context, sealed, credit, is_resend: false, stall: None, events, tag }
+    }
+
+    /// Runs one interval, in which a heartbeat confirms `received_id`.
+    fn receive_heartbeat(link: &Link, received_id: RequestId) {
+        link.update_liveness(|state| {
+            state.liveness.record_frame();
+            state.liveness.record_heartbeat(received_id, state.last_request_id);
+        });
+        link.record_heartbeat_interval();
     }
 
     #[tokio::test(start_paused = true)]
@@ -284,7 +286,7 @@ mod tests {
         let ((requests, _frames), (events, mut received_events)) = (mpsc::channel(1000), mpsc::unbounded_channel());
         link.open_link(&requests);
         let get_backlog = || link.lock_state().unwrap().estimate_backlog_percent(Instant::now());
-        let send_query = |tag| link.send_query(create_query(None, &events, tag), Instant::now()).unwrap();
+        let send_query = |tag| link.send_query(create_query(&link, None, &events, tag), Instant::now()).unwrap();
         (0..8).for_each(|tag| _ = send_query(tag));
         // The first 50 ms count as the link's own latency.
         tokio::time::advance(Duration::from_millis(450)).await;
@@ -304,13 +306,12 @@ mod tests {
         let ((requests, _frames), (events, mut received_events)) = (mpsc::channel(1000), mpsc::unbounded_channel());
         link.open_link(&requests);
         let is_silent_after = |heartbeat_count, received_id| {
-            let mut state = link.lock_state().unwrap();
-            (0..heartbeat_count).for_each(|_| link.record_received_id(&mut state, received_id));
-            state.is_silent()
+            (0..heartbeat_count).for_each(|_| receive_heartbeat(&link, received_id));
+            link.lock_state().unwrap().is_silent()
         };
         assert!(!is_silent_after(100, 0));
-        (0..2).for_each(|tag| _ = link.send_query(create_query(None, &events, tag), Instant::now()));
-        // The initial latency of 50 ms allows two more heartbeats.
+        (0..2).for_each(|tag| _ = link.send_query(create_query(&link, None, &events, tag), Instant::now()));
+        // The initial round trip of 50 ms allows two more heartbeats.
         assert_eq!(
             [(6, 0), (1, 0), (1, 1), (100, 2)].map(|(count, id)| is_silent_after(count, id)),
             [false, true, false, false]
@@ -324,10 +325,10 @@ mod tests {
             let link = Link::new(String::new(), Arc::default(), Arc::new(Semaphore::new(1 << 20)));
             let ((requests, _frames), (events, mut received_events)) = (mpsc::channel(1), mpsc::unbounded_channel());
             link.open_link(&requests);
-            link.send_query(create_query(None, &events, 0), Instant::now()).unwrap();
+            link.send_query(create_query(&link, None, &events, 0), Instant::now()).unwrap();
             let event_times = Vec::from_iter((1..100).filter_map(|interval_count| {
                 if has_heartbeats {
-                    link.record_received_id(&mut link.lock_state().unwrap(), 0);
+                    receive_heartbeat(&link, 0);
                 } else {
                     link.record_heartbeat_interval();
                 }
@@ -357,15 +358,14 @@ mod tests {
         let fill_credit = |name: Option<&str>| {
             let (client, events) = (name.map(ClientId::from_name), &mpsc::unbounded_channel().0);
             let send_query = || {
-                link.lock_state()?.has_credit(1, client).then_some(())?;
-                let query = create_query(client, events, 0);
+                link.lock_state()?.has_credit(CreditClaim::Ordinary(client), Instant::now()).then_some(())?;
+                let query = create_query(&link, client, events, 0);
                 link.send_query(query, Instant::now())
             };
             std::iter::from_fn(send_query).count()
         };
         assert_eq!([Some("first"), Some("first"), Some("second"), None].map(fill_credit), [32, 0, 16, 16]);
         (1..=64).for_each(|id| link.lock_state().unwrap().finish_query(id, QueryEvent::Lost));
-        assert!(link.lock_state().unwrap().client_share_counts.is_empty());
         assert_eq!(fill_credit(Some("first")), 32);
     }
 }

@@ -1,6 +1,8 @@
 //! One scan server as the relay sees it: its status, its credit, and the requests that await its replies.
 
 mod connection;
+mod credit_usage;
+mod liveness;
 mod queue_order;
 
 use std::collections::HashMap;
@@ -12,29 +14,29 @@ use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
+use tpir_credit::compute_query_cost;
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{MetadataReply, MetadataRequest};
-use tpir_protocol::relay_link::{HEARTBEAT_INTERVAL, LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
+use tpir_protocol::relay_link::{LinkRefusal, LinkRequest, ReplicaStatus, RequestId};
 use tpir_protocol::sealing::{AnnouncedKey, PadNonce, QueryContext, SealedQuery};
 use tpir_server_runtime::LoadController;
 use tpir_table::{MatrixId, PerMatrix};
 use tpir_transport::ClientId;
 
-use self::queue_order::QueueOrder;
+pub(crate) use self::credit_usage::CreditReservation;
+use self::credit_usage::CreditUsage;
+use self::liveness::Liveness;
+use self::queue_order::{MIN_QUEUED_QUERY_COUNT, QueueOrder};
 use crate::avoidance::Avoidance;
 use crate::known_root::KnownRoot;
 use crate::latency::LatencyEstimate;
 use crate::replica_choice::ReplicaLoad;
 
-/// A replica is silent after this many heartbeat intervals without a frame, which is 100 ms.
-const MAX_MISSED_HEARTBEAT_COUNT: u32 = 4;
-/// A replica counts as down after this many further intervals, which is 400 ms. Queries then stop waiting for it even if no
+/// A replica counts as down after this many silent intervals, which is 400 ms. Queries then stop waiting for it even if no
 /// other quorum exists: it may be cut off from this relay alone, and all readers that waited would go direct together.
 const DOWN_HEARTBEAT_COUNT: u32 = 16;
 /// A replica that has left a query unanswered is avoided for this long. Each repetition doubles it.
 const AVOIDANCE_DURATIONS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(32);
-/// The delay of fewer queries counts in proportion, because shedding would not shorten it.
-const MIN_QUEUED_QUERY_COUNT: usize = 32;
 
 /// What a link tells the sender of a query, with the sender's tag.
 pub(crate) type QueryEventSender = mpsc::UnboundedSender<(usize, QueryEvent)>;
@@ -51,6 +53,15 @@ pub(crate) enum QueryEvent {
     Silent,
     /// The replica has answered a later query. A reply may still follow.
     Overtaken,
+}
+
+/// The part of a link's credit that a query may use.
+#[derive(Clone, Copy)]
+pub(crate) enum CreditClaim {
+    /// A public client may use only part of it.
+    Ordinary(Option<ClientId>),
+    /// It may exceed the credit by a quarter, since the other members' work would otherwise be lost.
+    LateResend,
 }
 
 pub(crate) struct Link {
@@ -74,13 +85,8 @@ pub(crate) struct LinkState {
     /// See [`tpir_protocol::relay_link::LinkReply::Heartbeat`].
     backlog_percent: u8,
     credit: u32,
-    pending_share_count: u32,
-    /// The part of `pending_share_count` that each public client holds. No entry is zero.
-    client_share_counts: HashMap<ClientId, u32>,
-    missed_heartbeat_count: u32,
-    /// The latest request that the replica has confirmed, and the heartbeats since then that should have confirmed another.
-    received_id: RequestId,
-    unconfirmed_heartbeat_count: u32,
+    credit_usage: CreditUsage,
+    liveness: Liveness,
     avoidance: Avoidance,
     requests: mpsc::Sender<Bytes>,
     last_request_id: RequestId,
@@ -93,7 +99,7 @@ pub(crate) struct LinkState {
 struct PendingQuery {
     sent_at: Instant,
     context: QueryContext,
-    client: Option<ClientId>,
+    _credit: CreditReservation,
     /// The delay of the reply, if the reader has injected a stall.
     stall: Option<Duration>,
     events: QueryEventSender,
@@ -104,8 +110,7 @@ struct PendingQuery {
 pub(crate) struct OutgoingQuery<'a> {
     pub context: QueryContext,
     pub sealed: SealedQuery<'a>,
-    /// Stays in the relay.
-    pub client: Option<ClientId>,
+    pub credit: CreditReservation,
     pub is_resend: bool,
     pub stall: Option<Duration>,
     pub events: &'a QueryEventSender,
@@ -134,18 +139,18 @@ impl Link {
         MutexGuard::try_map(self.state.lock(), Option::as_mut).ok()
     }
 
+    /// A closed link is silent too.
+    pub fn is_silent(&self) -> bool {
+        self.lock_state().is_none_or(|state| state.is_silent())
+    }
+
     /// Returns the time after which the query counts as late, or `None` if the link cannot take it.
     pub fn send_query(&self, query: OutgoingQuery, now: Instant) -> Option<Duration> {
-        let OutgoingQuery { context, sealed, client, is_resend, stall, events, tag } = query;
+        let OutgoingQuery { context, sealed, credit, is_resend, stall, events, tag } = query;
         let mut state = self.lock_state()?;
         let id = self.queue_request(&mut state, |id| LinkRequest::Query { id, context, is_resend, sealed })?;
-        state.pending_share_count += u32::from(context.share_count);
-        if let Some(client) = client {
-            *state.client_share_counts.entry(client).or_default() += u32::from(context.share_count);
-        }
-        state
-            .pending_queries
-            .insert(id, PendingQuery { sent_at: now, context, client, stall, events: events.clone(), tag });
+        let pending = PendingQuery { sent_at: now, context, _credit: credit, stall, events: events.clone(), tag };
+        state.pending_queries.insert(id, pending);
         state.queue_orders[context.matrix].add_query(id, now);
         // A full query takes about twice the work of a mask.
         Some(state.latencies[context.matrix].compute_resend_timeout() * (1 + u32::from(context.is_full)))
@@ -179,6 +184,7 @@ impl Link {
         let permit = self.queue_permits.clone().try_acquire_many_owned(bytes.len().try_into().ok()?).ok()?;
         state.requests.try_send(Bytes::from_owner(QueuedRequest { bytes, _permit: permit })).ok()?;
         state.last_request_id += 1;
+        state.liveness.record_request(state.last_request_id);
         Some(state.last_request_id)
     }
 }
@@ -192,11 +198,8 @@ impl LinkState {
             latencies: PerMatrix::default(),
             backlog_percent: 0,
             credit: 0,
-            pending_share_count: 0,
-            client_share_counts: HashMap::new(),
-            missed_heartbeat_count: 0,
-            received_id: 0,
-            unconfirmed_heartbeat_count: 0,
+            credit_usage: CreditUsage::default(),
+            liveness: Liveness::new(),
             avoidance: Avoidance::default(),
             requests,
             last_request_id: 0,
@@ -206,16 +209,17 @@ impl LinkState {
         }
     }
 
-    /// Returns whether the path from the replica, or the one to it, has carried nothing for 100 ms beyond a round trip.
     pub fn is_silent(&self) -> bool {
-        self.count_silent_intervals() > 0
+        self.liveness.count_silent_intervals() > 0
     }
 
-    /// Returns the number of heartbeat intervals for which [`Self::is_silent`] has been true.
-    fn count_silent_intervals(&self) -> u32 {
-        let round_trip_count = self.latencies.records.get_min().div_duration_f64(HEARTBEAT_INTERVAL).ceil() as u32;
-        let unconfirmed_count = self.unconfirmed_heartbeat_count.saturating_sub(round_trip_count);
-        self.missed_heartbeat_count.max(unconfirmed_count).saturating_sub(MAX_MISSED_HEARTBEAT_COUNT)
+    pub fn is_serving(&self) -> bool {
+        !self.is_silent() && self.get_newest_version().is_some()
+    }
+
+    /// Returns whether a long reply is arriving, behind which a resend's reply would only queue.
+    pub fn is_receiving_long_frame(&self) -> bool {
+        self.liveness.is_receiving_long_frame()
     }
 
     /// Returns whether the replica is draining, is avoided, or grants no credit at all.
@@ -223,16 +227,24 @@ impl LinkState {
         self.status.is_draining || self.avoidance.is_active(now) || self.credit == 0
     }
 
-    /// `client` gets more credit only while it holds no more than would stay free. One client can thus take about half,
-    /// two a third each, and so on.
-    pub fn has_credit(&self, share_count: u8, client: Option<ClientId>) -> bool {
-        let client_share_count = client.and_then(|client| self.client_share_counts.get(&client)).unwrap_or(&0);
-        self.pending_share_count + u32::from(share_count) + client_share_count <= self.credit
+    /// Any free credit admits a query, so that small ones cannot starve a large one.
+    pub fn has_credit(&self, claim: CreditClaim, now: Instant) -> bool {
+        let is_congested = |matrix| self.queue_orders[matrix].is_congested(self.latencies[matrix].get_min(), now);
+        let (max_usage, client) = match claim {
+            CreditClaim::Ordinary(client) => (self.credit, client),
+            CreditClaim::LateResend => (self.credit + self.credit / 4, None),
+        };
+        self.credit_usage.weigh_usage(client) < max_usage && !MatrixId::ALL.into_iter().any(is_congested)
+    }
+
+    pub fn reserve_credit(&self, context: &QueryContext, client: Option<ClientId>) -> CreditReservation {
+        self.credit_usage.reserve_credit(compute_query_cost(context.share_count, context.is_full), client)
     }
 
     /// Returns the newest version that the replica claims, which is unverified. A replica that counts as down has none.
     pub fn get_newest_version(&self) -> Option<u64> {
-        let range = self.status.range.as_ref().filter(|_| self.count_silent_intervals() < DOWN_HEARTBEAT_COUNT)?;
+        let range =
+            self.status.range.as_ref().filter(|_| self.liveness.count_silent_intervals() < DOWN_HEARTBEAT_COUNT)?;
         Some(range.newest.as_ref()?.get_claimed_version())
     }
 

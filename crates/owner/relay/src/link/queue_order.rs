@@ -13,12 +13,19 @@ use tpir_protocol::relay_link::RequestId;
 const MIN_REORDERING_WINDOW: Duration = Duration::from_millis(3);
 /// Each answer shrinks the observed reordering by one part in this many.
 const DECAY_DIVISOR: u32 = 512;
+/// The delay of fewer queries is no backlog, because fewer lookups would not shorten it.
+pub(super) const MIN_QUEUED_QUERY_COUNT: usize = 32;
+/// A shorter delay does not show the rate of answers.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// Twice the delay for which a replica grants credit by default.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
 
 /// The queries for one matrix on one link.
 #[derive(Default)]
 pub(super) struct QueueOrder {
-    /// Those that have neither had a reply nor been overtaken, oldest first, each with the time at which it was sent.
-    queries: VecDeque<(RequestId, Instant)>,
+    /// Those that have neither had a reply nor been overtaken, oldest first, each with the time at which it was sent and the
+    /// number of queries that preceded it then.
+    queries: VecDeque<(RequestId, Instant, usize)>,
     /// When the latest of the answered queries was sent.
     latest_sent_at: Option<Instant>,
     /// How far answers have recently been out of order, for example because their shards came from different replicas.
@@ -28,11 +35,11 @@ pub(super) struct QueueOrder {
 impl QueueOrder {
     /// `id` exceeds every earlier one.
     pub fn add_query(&mut self, id: RequestId, sent_at: Instant) {
-        self.queries.push_back((id, sent_at));
+        self.queries.push_back((id, sent_at, self.queries.len()));
     }
 
     pub fn remove_query(&mut self, id: RequestId) {
-        _ = self.queries.binary_search_by_key(&id, |&(id, _)| id).map(|index| self.queries.remove(index));
+        _ = self.queries.binary_search_by_key(&id, |&(id, ..)| id).map(|index| self.queries.remove(index));
     }
 
     /// Records an answer to a query that was sent at `sent_at`. If it is out of order by more than `mean_latency`, it has
@@ -46,17 +53,27 @@ impl QueueOrder {
     /// Removes and returns a query whose answer should have preceded those that have arrived.
     pub fn pop_overtaken_query(&mut self) -> Option<RequestId> {
         let (window, latest_sent_at) = (self.compute_window(), self.latest_sent_at?);
-        self.queries.pop_front_if(|&mut (_, sent_at)| sent_at + window < latest_sent_at).map(|(id, _)| id)
+        self.queries.pop_front_if(|&mut (_, sent_at, _)| sent_at + window < latest_sent_at).map(|(id, ..)| id)
     }
 
     /// Returns whether the answer to some query would overtake the one that was sent at `sent_at`.
     pub fn has_later_query(&self, sent_at: Instant) -> bool {
-        self.queries.back().is_some_and(|&(_, later_sent_at)| sent_at + self.compute_window() < later_sent_at)
+        self.queries.back().is_some_and(|&(_, later_sent_at, _)| sent_at + self.compute_window() < later_sent_at)
     }
 
     /// Returns the age of the oldest query, and the number of queries.
     pub fn measure_queue(&self, now: Instant) -> (Duration, usize) {
-        (self.queries.front().map_or(Duration::ZERO, |&(_, sent_at)| now - sent_at), self.queries.len())
+        (self.queries.front().map_or(Duration::ZERO, |&(_, sent_at, _)| now - sent_at), self.queries.len())
+    }
+
+    /// Returns whether a query that is sent at `now` would wait over [`MAX_QUEUE_DELAY`] beyond `base_latency`, at the rate of the
+    /// answers since the oldest query was sent. The replica's credit does not cover a queue in the network.
+    pub fn is_congested(&self, base_latency: Duration, now: Instant) -> bool {
+        let Some(&(_, sent_at, answered_count)) = self.queries.front() else { return false };
+        let (delay, query_count) = ((now - sent_at).saturating_sub(base_latency), self.queries.len());
+        delay >= MIN_QUEUE_DELAY
+            && query_count >= MIN_QUEUED_QUERY_COUNT
+            && delay * query_count as u32 > MAX_QUEUE_DELAY * answered_count.max(MIN_QUEUED_QUERY_COUNT) as u32
     }
 
     fn compute_window(&self) -> Duration {
@@ -78,6 +95,21 @@ mod tests {
             overtaken_ids.extend(std::iter::from_fn(|| order.pop_overtaken_query()));
         }
         overtaken_ids
+    }
+
+    #[test]
+    fn a_link_is_congested_by_a_growing_queue_or_a_delay_near_a_second_but_not_by_long_passes() {
+        // One query is sent each millisecond. Each case has the latency, the interval of the answers, and the expected time.
+        for (latency_ms, interval_ms, expected_ms) in [(200, 1, None), (50, 4, Some(345)), (900, 1, Some(250))] {
+            let (start, mut order) = (Instant::now(), QueueOrder::default());
+            let congestion_time_ms = (0..3000).find(|&time_ms| {
+                let now = start + Duration::from_millis(time_ms);
+                order.add_query(time_ms, now);
+                time_ms.checked_sub(latency_ms).inspect(|elapsed_ms| order.remove_query(elapsed_ms / interval_ms));
+                order.is_congested(Duration::from_millis(50), now)
+            });
+            assert_eq!(congestion_time_ms, expected_ms, "{latency_ms} ms");
+        }
     }
 
     #[test]

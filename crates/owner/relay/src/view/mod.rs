@@ -17,6 +17,7 @@ use axum::http::HeaderValue;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
+use tpir_credit::OperatorHealth;
 use tpir_pir::{OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::encode;
 use tpir_protocol::relay::{Candidate, KeyList, View, ViewReply, format_parts_header};
@@ -55,6 +56,8 @@ pub(crate) struct PublishedView {
     pub usable_operators: OperatorSet,
     /// The operators that serve any version, have a valid announcement and are not silent.
     pub responsive_operators: OperatorSet,
+    /// See [`View::preferred_operators`].
+    preferred_operators: OperatorSet,
     /// The encoded [`ViewReply`] without parts.
     pub reply: Bytes,
     /// The same with the parts of each matrix.
@@ -92,6 +95,10 @@ impl Views {
 }
 
 impl PublishedView {
+    pub fn describe_health(&self) -> OperatorHealth {
+        OperatorHealth { responsive: self.responsive_operators, preferred: self.preferred_operators }
+    }
+
     pub fn is_usable(&self) -> bool {
         self.usable_operators.len() >= QUORUM_SIZE
     }
@@ -200,6 +207,7 @@ impl ViewPublisher {
             let published = PublishedView {
                 usable_operators,
                 responsive_operators,
+                preferred_operators: view.preferred_operators,
                 reply,
                 parts_header: format_parts_header(&view).try_into().ok(),
                 complete_replies,

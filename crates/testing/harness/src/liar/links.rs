@@ -49,7 +49,7 @@ impl Liar {
         let link = Arc::new(LyingLink { liar: self.clone(), requests, replies, full_query_ids, statuses });
         tokio::select! {
             _ = exchange_frames(stream, MAX_LINK_REQUEST_BYTES, outgoing_replies, |frame| link.handle_request(frame)) => {}
-            _ = run_relay_link(address, &relay_tls, outgoing_requests, |frame| link.handle_reply(frame)) => {}
+            _ = run_relay_link(address, &relay_tls, outgoing_requests, drop, |frame| link.handle_reply(frame)) => {}
             () = self.node.shutdown_token().cancelled_owned() => {}
         }
     }
