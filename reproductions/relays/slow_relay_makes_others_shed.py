@@ -4,14 +4,8 @@ Promise: B5 and C13: lookups succeed while five operators are below capacity. Y2
 lookups is slow. C19: slow clients cause no shedding.
 
 Steps: two relays serve a constant 42% of the peak. The path from the operators to the first relay then carries only
-10 Mbit/s for 25 s. One generator knows only the healthy relay, and its lookups are judged. The control kills the first relay
+4 Mbit/s for 25 s. One generator knows only the healthy relay, and its lookups are judged. The control kills the first relay
 instead, so that the healthy one serves all readers.
-
-Cause: an answer holds its `ShareReservation` until the slow relay's connection has taken it (crates/operator/scan/src/relayed/
-mod.rs), and that also counts in the pool of all links. `compute_backlog_percent` (crates/operator/scan/src/relayed/
-credit.rs) therefore reports one relay's unsent answers as scan backlog to every relay, from all seven operators alike.
-The healthy relay sheds by it (crates/owner/relay/src/link/mod.rs). Its `tpir_queue_delay_seconds` is 0.2 to 0.4 while
-`tpir_scan_queries_in_progress` is about a tenth of the credit.
 """
 
 from fixture.cluster import run_scenario
@@ -26,7 +20,7 @@ from fixture.relayed_load import (
 )
 from fixture.scenario import IS_CONTROL, Verdict, log_message
 
-SLOW_RATE = "10mbit"
+SLOW_RATE = "4mbit"
 OPTIONS = "--duration 28 --max-keys 1000 --edits-per-hour 0"
 
 
@@ -43,8 +37,9 @@ def slow_one_relay(cluster: PinnedCluster) -> Verdict:
     slow_relay, healthy_relay = cluster.relays
     classify_replies(cluster, slow_relay)
     cluster.start_and_wait()
-    other_load = cluster.start_load(f"--rate 900 --threads 16 --clients-per-thread 16 --cold-share 0.2 {OPTIONS}")
-    load = cluster.start_load(f"--rate 100 --threads 1 {OPTIONS}", config_path=cluster.write_relay_list(healthy_relay))
+    rate = round(0.042 * cluster.measure_peak())
+    other_load = cluster.start_load(f"--rate {9 * rate} --threads 16 --clients-per-thread 16 --cold-share 0.2 {OPTIONS}")
+    load = cluster.start_load(f"--rate {rate} --threads 1 {OPTIONS}", config_path=cluster.write_relay_list(healthy_relay))
     load.sleep_until(3)
     if IS_CONTROL:
         cluster.stop_nodes(slow_relay)

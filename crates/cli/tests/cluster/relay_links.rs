@@ -1,4 +1,4 @@
-//! Two operators that misbehave on their links cannot make a relay refuse lookups. Three overloaded ones make it shed.
+//! Two operators that misbehave on their links cannot make a relay refuse lookups. Three without credit make it shed.
 //!
 //! A relay on a busy host also sheds for its own load, so these tests repeat a request that it has shed.
 
@@ -132,7 +132,7 @@ impl ProxiedCluster {
         QueryEncoder { manifest, key_ids: keys.map(|key| key.unwrap().compute_id()) }
     }
 
-    /// Uses a new connection. The relay's load controller then decides at the connection, and never replies `overloaded`.
+    /// Uses a new connection, so the relay's own load causes status 429 and never `overloaded`.
     fn send_query(&self, body: Vec<u8>) -> impl Future<Output = QueryResult> + use<> {
         let client = self.create_http_client();
         async move {
@@ -335,43 +335,60 @@ fn silent_operators_without_credit_are_reported_as_failed_so_that_readers_go_dir
 }
 
 #[test]
-fn a_backlog_at_three_operators_makes_the_relay_refuse_new_readers_and_one_at_two_does_not() {
+fn only_three_operators_without_credit_make_the_relay_refuse_lookups_and_new_readers() {
     /// With the pause of `wait_until`, this many queries take several periods of the load controller.
     const CONSECUTIVE_QUERY_COUNT: usize = 50;
     const QUORUM: [u8; 5] = [1, 2, 3, 4, 5];
     let cluster = ProxiedCluster::start(&[5, 6, 7]);
     let (encoder, mut results) = (cluster.create_query_encoder(), Vec::new());
-    let mut wait_for_consecutive_results = |expected_result| {
+    let mut wait_for_results = |member_ids: &[u8], expected_result, expected_count| {
         let mut count = 0;
-        wait_until(&format!("{CONSECUTIVE_QUERY_COUNT} consecutive results are {expected_result:?}"), || {
+        wait_until(&format!("{expected_count} consecutive results are {expected_result:?}"), || {
             let result =
-                cluster.runtime.block_on(cluster.send_query(encoder.encode_query(&QUORUM, results.len() as u64)));
+                cluster.runtime.block_on(cluster.send_query(encoder.encode_query(member_ids, results.len() as u64)));
             results.push(result);
-            // A relay that its own work saturates resets a connection instead of refusing its request.
-            let is_reset = (result, expected_result) == (QueryResult::ConnectionFailed, QueryResult::Status429);
-            count = if result == expected_result {
-                count + 1
-            } else if is_reset {
-                count
-            } else {
-                0
-            };
-            count == CONSECUTIVE_QUERY_COUNT
+            count = if result == expected_result { count + 1 } else { 0 };
+            count == expected_count
         });
     };
-    let backlog = Faults { backlog_percent: Some(u8::MAX), ..Faults::default() };
-    cluster.set_faults(&[5, 6], backlog.clone());
-    wait_for_consecutive_results(QueryResult::Admitted);
+    // A long pass at operators that still grant credit is no overload.
+    cluster.set_faults(&[5, 6, 7], Faults { backlog_percent: Some(u8::MAX), ..Faults::default() });
+    wait_for_results(&QUORUM, QueryResult::Admitted, 3 * CONSECUTIVE_QUERY_COUNT);
+    let no_credit = Faults { credit: Some(0), ..Faults::default() };
+    cluster.set_faults(&[5, 6], no_credit.clone());
+    wait_for_results(&QUORUM, QueryResult::Admitted, 10);
     cluster.assert_lookup_succeeds();
-    cluster.set_faults(&[7], backlog);
-    wait_for_consecutive_results(QueryResult::Status429);
-    cluster.set_faults(&[7], Faults::default());
-    wait_for_consecutive_results(QueryResult::Admitted);
+    cluster.set_faults(&[7], no_credit);
+    wait_for_results(&[3, 4, 5, 6, 7], QueryResult::Overloaded, 1);
+    wait_for_results(&[3, 4, 5, 6, 7], QueryResult::Status429, 1);
+    cluster.set_faults(&[5, 6, 7], Faults::default());
+    wait_for_results(&QUORUM, QueryResult::Admitted, CONSECUTIVE_QUERY_COUNT);
 
     let was_forwarded = |expected_result| {
         (0..).zip(&results).any(|(serial, &result)| result == expected_result && cluster.has_received(5, serial))
     };
-    assert!(was_forwarded(QueryResult::Admitted) && !was_forwarded(QueryResult::Status429));
+    let expected_results = [QueryResult::Admitted, QueryResult::Overloaded, QueryResult::Status429];
+    assert_eq!(expected_results.map(was_forwarded), [true, false, false]);
+}
+
+#[test]
+fn a_relay_forwards_no_query_for_a_future_version_or_with_the_manifest_of_another_version() {
+    let cluster = ProxiedCluster::start(&[5]);
+    let (encoder, mut serials) = (cluster.create_query_encoder(), 0..);
+    let (version, hash) = (encoder.manifest.version, encoder.manifest.hash());
+    for (version, manifest_hash, expects_forwarding) in
+        [(u64::MAX, [0; 32], false), (u64::MAX, hash, false), (version - 1, [0; 32], true), (version, hash, true)]
+    {
+        wait_until("the relay has decided on the query", || {
+            let serial = serials.next().unwrap();
+            let body = encoder.encode_query(&[5], serial);
+            let mut query: RelayedQuery = decode(&body).unwrap();
+            query.context = QueryContext { version, manifest_hash, ..query.context };
+            let result = cluster.runtime.block_on(cluster.send_query(encode(&query)));
+            assert!(expects_forwarding || !cluster.has_received(5, serial), "version {version} was forwarded");
+            result == QueryResult::Admitted && cluster.has_received(5, serial) == expects_forwarding
+        });
+    }
 }
 
 #[test]

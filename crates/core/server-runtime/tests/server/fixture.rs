@@ -66,6 +66,7 @@ impl Fixture {
         let router = Router::new()
             .route("/peer", get(async |Extension(peer): Extension<PeerIdentity>| peer.to_string()))
             .route("/echo", post(async |body: Bytes| body))
+            .route(tpir_protocol::relay::RELAYED_QUERY_PATH, post(async |body: Bytes| body))
             .route(HEAD_PATH, post(async || "head"))
             .route(QUERY_PATH, post(async || "answer"))
             .route("/frames", post(send_lines_as_frames))

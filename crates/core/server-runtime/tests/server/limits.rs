@@ -125,6 +125,16 @@ async fn upload_that_exceeds_the_budget_is_refused_and_released() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn relayed_query_that_exceeds_the_budget_gets_status_429() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_buffer_mib = NonZeroU32::MIN;
+    fixture.start_node().await;
+    let (client, path) = (fixture.create_anonymous_client(), tpir_protocol::relay::RELAYED_QUERY_PATH);
+    let error = client.post(path, vec![0; 600_000].into(), 1 << 20).await.unwrap_err();
+    assert!(error.to_string().contains("server replied 429"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_operator_exhausts_only_its_own_buffers_and_connections() {
     const FAULTY_OPERATOR: usize = 2;
     let fixture = Fixture::new();

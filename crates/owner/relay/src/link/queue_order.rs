@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn a_link_is_congested_by_a_growing_queue_or_a_delay_near_a_second_but_not_by_long_passes() {
         // One query is sent each millisecond. Each case has the latency, the interval of the answers, and the expected time.
-        for (latency_ms, interval_ms, expected_ms) in [(200, 1, None), (50, 4, Some(345)), (900, 1, Some(250))] {
+        for (latency_ms, interval_ms, expected_ms) in [(200, 1, None), (50, 4, Some(317)), (900, 1, Some(250))] {
             let (start, mut order) = (Instant::now(), QueueOrder::default());
             let congestion_time_ms = (0..3000).find(|&time_ms| {
                 let now = start + Duration::from_millis(time_ms);

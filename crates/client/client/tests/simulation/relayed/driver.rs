@@ -61,7 +61,7 @@ enum AnyExchange {
     Relay(RelayExchange),
 }
 
-fn generate_seed() -> [u8; 32] {
+pub fn generate_seed() -> [u8; 32] {
     blake3::hash(&SEED.replace(SEED.get() + 1).to_le_bytes()).into()
 }
 

@@ -3,6 +3,7 @@
 mod driver;
 mod model;
 
+mod capacity;
 mod early_masks;
 mod failover;
 mod faults;
