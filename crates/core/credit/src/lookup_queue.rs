@@ -6,14 +6,16 @@ use std::time::{Duration, Instant};
 
 use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 
-/// The longest wait for credit. With the operators' own backlog, the delay is then near a second.
-const MAX_WAIT: Duration = Duration::from_millis(500);
+/// The longest wait for credit, which allows for a burst that drains.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// The wait while the queue keeps growing. A reader's refusals at two relays then take under a second.
+const GROWING_QUEUE_WAIT: Duration = Duration::from_millis(400);
 /// The wait if another quorum has credit, or during an overload.
 const SHORT_WAIT: Duration = Duration::from_millis(100);
 /// An overload lasts for this long after the latest refusal.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 /// An operator counts as full for this long after it has lacked credit.
-const FULL_DURATION: Duration = Duration::from_millis(250);
+const FULL_DURATION: Duration = GROWING_QUEUE_WAIT;
 /// This many of the oldest waiting lookups keep their members' free credit from later ones, so that they cannot starve.
 const PROTECTED_LOOKUP_COUNT: usize = 4;
 /// The time constant of the fraction of refused lookups.
@@ -59,6 +61,8 @@ pub struct LookupQueue<T> {
     lookups: VecDeque<WaitingLookup<T>>,
     full_until: [Instant; OPERATOR_COUNT],
     overloaded_until: Instant,
+    /// The greatest length since the queue was empty or refused a lookup, and when it was reached.
+    peak: (usize, Instant),
     /// Both decay with [`REFUSAL_MEMORY`].
     admitted_count: f64,
     refused_count: f64,
@@ -80,6 +84,7 @@ impl<T> LookupQueue<T> {
             lookups: VecDeque::new(),
             full_until: [now; OPERATOR_COUNT],
             overloaded_until: now,
+            peak: (0, now),
             admitted_count: 0.0,
             refused_count: 0.0,
             updated_at: now,
@@ -142,6 +147,7 @@ impl<T> LookupQueue<T> {
                 // A client that has reached its own limit does not shorten the waits of the others.
                 if !(lacking & full).is_empty() && self.lacks_quorum(health, OperatorSet::default(), now) {
                     (self.overloaded_until, self.refused_count) = (now + OVERLOAD_DURATION, self.refused_count + 1.0);
+                    self.peak.0 = 0;
                 }
                 Decision::Overloaded
             } else if self.has_expired(lookup, now) || lookup.can_redirect(health.preferred - full - lacking, now) {
@@ -153,6 +159,9 @@ impl<T> LookupQueue<T> {
             decisions.extend(lookup.payload.take().map(|payload| (payload, decision)));
             false
         });
+        if lookups.is_empty() || lookups.len() > self.peak.0 {
+            self.peak = (lookups.len(), now);
+        }
         self.lookups = lookups;
         decisions
     }
@@ -185,7 +194,11 @@ impl<T> LookupQueue<T> {
     }
 
     fn has_expired(&self, lookup: &WaitingLookup<T>, now: Instant) -> bool {
-        let max_wait = if now < self.overloaded_until && !lookup.is_continuation { SHORT_WAIT } else { MAX_WAIT };
+        let max_wait = match lookup.is_continuation {
+            false if now < self.overloaded_until => SHORT_WAIT,
+            false if now < self.peak.1 + SHORT_WAIT => GROWING_QUEUE_WAIT,
+            _ => MAX_WAIT,
+        };
         now >= lookup.arrived_at + max_wait + lookup.wait_extension
     }
 

@@ -127,7 +127,9 @@ async fn get_readiness(State(monitoring): State<Arc<Monitoring>>) -> impl IntoRe
 
 async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Result<impl IntoResponse, StatusCode> {
     monitoring.ready.set(monitoring.is_ready().into());
-    monitoring.admitted_fraction.set(monitoring.load_controller.lock().get_admitted_fraction(Instant::now()));
+    let refused_fraction = monitoring.load_controller.lock().get_refused_fraction();
+    let admitted_fraction = monitoring.load_controller.lock().get_admitted_fraction(Instant::now());
+    monitoring.admitted_fraction.set(admitted_fraction * (1.0 - refused_fraction));
     monitoring.queue_delay.set(monitoring.load_controller.lock().get_delay(Instant::now()).as_secs_f64());
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     // The counter stores the bits of its value, and those of non-negative floats have the same order.

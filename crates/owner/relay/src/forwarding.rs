@@ -20,7 +20,7 @@ use tpir_transport::ClientId;
 
 use crate::admission::ReservedReplica;
 use crate::link::{CreditClaim, Link, OutgoingQuery, QueryEvent, QueryEventSender};
-use crate::state::Relay;
+use crate::state::{Relay, SUSPECT_QUORUM_DELAY};
 
 /// The limit on one operator's transmissions of a query.
 const MAX_TRANSMISSION_COUNT: usize = 4;
@@ -314,7 +314,10 @@ impl Forwarding<'_> {
         members.filter(|(_, member)| member.nonce.is_none()).map(|((operator, _), _)| *operator).collect()
     }
 
+    /// A quorum without credit is treated like one with a suspect: repeating the lookup there would only discard the members' work.
     fn has_other_quorum(&self, operators: OperatorSet) -> bool {
+        let now = Instant::now();
         self.relay.has_other_quorum(operators, self.received_at)
+            && (now >= self.received_at + SUSPECT_QUORUM_DELAY || !self.relay.lacks_quorum(operators, now.into_std()))
     }
 }

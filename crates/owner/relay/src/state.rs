@@ -15,7 +15,7 @@ use crate::view::Views;
 
 /// A quorum with an operator that has failed an audit probably leads to a full query, which adds to the load that makes a member
 /// late. Such a quorum counts only once a query has waited this long, since the operator may have recovered.
-const SUSPECT_QUORUM_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const SUSPECT_QUORUM_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Relay {
     pub operators: Arc<Operators>,

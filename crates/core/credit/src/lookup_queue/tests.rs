@@ -97,31 +97,46 @@ fn a_lookup_waits_longer_if_the_other_quorum_is_not_preferred_and_is_refused_onl
         let mut simulation = Simulation::new([0, 9, 9, 9, 9, 9, 9]);
         simulation.health = OperatorHealth { responsive, preferred: create_set(QUORUM) };
         simulation.push_lookup(QUORUM);
-        simulation.run_until(600);
-        assert_eq!(simulation.decisions, [Some((500, expected))]);
+        simulation.run_until(1100);
+        assert_eq!(simulation.decisions, [Some((1000, expected))]);
     }
 }
 
 #[test]
 fn an_overload_shortens_the_wait_until_a_second_after_its_last_refusal() {
     let mut simulation = Simulation::new([0; OPERATOR_COUNT]);
-    let fractions = [600, 1600, 1710, 2300].map(|end_ms| {
-        if end_ms != 1710 {
+    let fractions = [1100, 2100, 2210, 3300].map(|end_ms| {
+        if end_ms != 2210 {
             simulation.push_lookup(QUORUM);
         }
         simulation.run_until(end_ms);
         simulation.queue.compute_refused_fraction(simulation.get_time()) > 0.0
     });
-    assert_eq!(simulation.decisions, [500, 700, 2210].map(|time_ms| Some((time_ms, Decision::Overloaded))));
+    assert_eq!(simulation.decisions, [1000, 1200, 3210].map(|time_ms| Some((time_ms, Decision::Overloaded))));
     assert_eq!(fractions, [true, true, false, true]);
+}
+
+#[test]
+fn a_burst_may_drain_for_a_second_but_a_growing_queue_is_an_overload_sooner() {
+    for (burst_count, arrivals_per_step, expected_ms) in [(90, 0, None), (0, 3, Some(590))] {
+        let mut simulation = Simulation::new([0; OPERATOR_COUNT]);
+        (0..burst_count).for_each(|_| simulation.push_lookup(QUORUM));
+        for step_index in 1..=100 {
+            (0..arrivals_per_step).for_each(|_| simulation.push_lookup(QUORUM));
+            simulation.add_credit(QUORUM);
+            simulation.run_until(10 * step_index);
+        }
+        let refusals = simulation.decisions.iter().flatten().filter(|(_, decision)| *decision == Decision::Overloaded);
+        assert_eq!(refusals.map(|(time_ms, _)| *time_ms).min(), expected_ms);
+    }
 }
 
 #[test]
 fn a_client_at_its_own_limit_causes_no_overload() {
     let mut simulation = Simulation { shortage: Shortage::Lookup, ..Simulation::new([0; OPERATOR_COUNT]) };
     simulation.push_lookup(QUORUM);
-    simulation.run_until(600);
-    assert_eq!(simulation.decisions, [Some((500, Decision::Overloaded))]);
+    simulation.run_until(1100);
+    assert_eq!(simulation.decisions, [Some((1000, Decision::Overloaded))]);
     assert_eq!(simulation.queue.compute_refused_fraction(simulation.get_time()), 0.0);
 }
 
@@ -129,14 +144,14 @@ fn a_client_at_its_own_limit_causes_no_overload() {
 fn all_requests_of_a_full_query_are_forwarded_in_an_overload() {
     let mut simulation = Simulation::new([0; OPERATOR_COUNT]);
     simulation.push_lookup(QUORUM);
-    simulation.run_until(600);
+    simulation.run_until(1100);
     simulation.push_lookup(QUORUM);
     (1..=7).for_each(|id| simulation.push_lookup(&[id]));
-    simulation.run_until(900);
+    simulation.run_until(1900);
     simulation.add_credit(&[1, 2, 3, 4, 5, 6, 7]);
-    simulation.run_until(1000);
-    assert_eq!(simulation.decisions[1], Some((700, Decision::Overloaded)));
-    assert!(simulation.decisions[2..].iter().all(|decision| *decision == forward_at(900)));
+    simulation.run_until(2000);
+    assert_eq!(simulation.decisions[1], Some((1200, Decision::Overloaded)));
+    assert!(simulation.decisions[2..].iter().all(|decision| *decision == forward_at(1900)));
 }
 
 #[test]
@@ -158,5 +173,5 @@ fn a_pause_of_the_relay_extends_the_waits_by_its_duration() {
     simulation.time_ms = 2000;
     simulation.push_lookup(QUORUM);
     simulation.run_until(5000);
-    assert_eq!(simulation.decisions, [2500, 4500].map(|time_ms| Some((time_ms, Decision::Overloaded))));
+    assert_eq!(simulation.decisions, [3000, 4100].map(|time_ms| Some((time_ms, Decision::Overloaded))));
 }

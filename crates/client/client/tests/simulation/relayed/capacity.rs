@@ -75,14 +75,15 @@ struct Counts {
     refused: u32,
     /// In masks.
     work: u32,
+    max_refusal_latency: Duration,
 }
 
 struct Simulation {
     model: Model,
     origin: Instant,
     now: Duration,
-    /// `None` for one that has ended.
-    lookups: Vec<Option<Planner>>,
+    /// Each with its start time, until it ends.
+    lookups: Vec<Option<(Duration, Planner)>>,
     queues: [LookupQueue<OpenRequest>; RELAY_COUNT],
     operators: [Operator; OPERATOR_COUNT],
     counts: Counts,
@@ -90,7 +91,7 @@ struct Simulation {
 
 impl Simulation {
     fn poll_lookup(&mut self, lookup_index: usize) {
-        while let Some(planner) = &mut self.lookups[lookup_index] {
+        while let Some((started_at, planner)) = &mut self.lookups[lookup_index] {
             match planner.poll(self.now) {
                 PlannerStep::WaitUntil(_) => return,
                 PlannerStep::SendToRelay(exchange) => self.receive_request(lookup_index, exchange),
@@ -103,6 +104,7 @@ impl Simulation {
                 }
                 PlannerStep::Refuse(refusal) => {
                     assert_eq!(refusal.reason, RefusalReason::Overloaded);
+                    self.counts.max_refusal_latency = self.counts.max_refusal_latency.max(self.now - *started_at);
                     (self.counts.refused, self.lookups[lookup_index]) = (self.counts.refused + 1, None);
                 }
                 _ => panic!("lookup {lookup_index} has left the relayed path"),
@@ -132,7 +134,7 @@ impl Simulation {
             body = Some(encode(&RelayedReply { outcome, view: body.as_deref() }));
         }
         let event = open.exchange.finish(body.map(Into::into), self.now);
-        if let Some(planner) = &mut self.lookups[open.lookup_index] {
+        if let Some((_, planner)) = &mut self.lookups[open.lookup_index] {
             planner.handle_event(event);
         }
     }
@@ -215,7 +217,7 @@ fn simulate_load(capacity_fractions: [f64; OPERATOR_COUNT]) -> Counts {
             let reader = Reader { session, floor: Floor::default(), timeout, generate_seed };
             let planner =
                 reader.start_lookup(generate_key(simulation.counts.offered.into()).as_bytes(), 0, None, simulation.now);
-            simulation.lookups.push(Some(planner));
+            simulation.lookups.push(Some((simulation.now, planner)));
             simulation.counts.offered += 1;
         }
         for (index, fraction) in capacity_fractions.into_iter().enumerate() {
@@ -239,6 +241,7 @@ fn the_work_for_each_offered_lookup_does_not_rise_when_the_capacity_of_all_opera
             "{fraction}: {counts:?}"
         );
         previous_work = counts.work;
+        eprintln!("{counts:?}");
         let peak = fraction * FULL_CAPACITY * OPERATOR_COUNT as f64 / QUORUM_SIZE as f64;
         assert_eq!(counts.refused > 0, peak < LOOKUPS_PER_SECOND, "{fraction}: {counts:?}");
         let min_count =
