@@ -32,6 +32,10 @@ impl CreditUsage {
         costs.total + client.and_then(|client| costs.clients.get(&client)).unwrap_or(&0)
     }
 
+    pub fn count_reservations(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+
     /// `cost` is positive.
     pub fn reserve_credit(&self, cost: u32, client: Option<ClientId>) -> CreditReservation {
         let mut costs = self.0.lock();

@@ -229,7 +229,9 @@ impl LinkState {
 
     /// Any free credit admits a query, so that small ones cannot starve a large one.
     pub fn has_credit(&self, claim: CreditClaim, now: Instant) -> bool {
-        let is_congested = |matrix| self.queue_orders[matrix].is_congested(self.latencies[matrix].get_min(), now);
+        let unsent_count = self.credit_usage.count_reservations().saturating_sub(self.pending_queries.len());
+        let is_congested =
+            |matrix| self.queue_orders[matrix].is_congested(self.latencies[matrix].get_min(), unsent_count, now);
         let (max_usage, client) = match claim {
             CreditClaim::Ordinary(client) => (self.credit, client),
             CreditClaim::LateResend => (self.credit + self.credit / 4, None),

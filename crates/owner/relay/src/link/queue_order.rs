@@ -68,10 +68,17 @@ impl QueueOrder {
 
     /// Returns whether a query that is sent at `now` would wait over [`MAX_QUEUE_DELAY`] beyond `base_latency`, at the rate of the
     /// answers since the oldest query was sent. The replica's credit does not cover a queue in the network.
-    pub fn is_congested(&self, base_latency: Duration, now: Instant) -> bool {
-        let Some(&(_, sent_at, answered_count)) = self.queries.front() else { return false };
-        let (delay, query_count) = ((now - sent_at).saturating_sub(base_latency), self.queries.len());
-        delay >= MIN_QUEUE_DELAY
+    /// `unsent_count` queries are about to be sent. One query at a time still probes a replica that may have dropped the others.
+    pub fn is_congested(&self, base_latency: Duration, unsent_count: usize, now: Instant) -> bool {
+        let Some((&(_, sent_at, answered_count), &(_, newest_sent_at, _))) =
+            self.queries.front().zip(self.queries.back())
+        else {
+            return false;
+        };
+        let (delay, query_count) = ((now - sent_at).saturating_sub(base_latency), self.queries.len() + unsent_count);
+        let is_probe_due = unsent_count == 0 && now >= newest_sent_at + MIN_QUEUE_DELAY;
+        !is_probe_due
+            && delay >= MIN_QUEUE_DELAY
             && query_count >= MIN_QUEUED_QUERY_COUNT
             && delay * query_count as u32 > MAX_QUEUE_DELAY * answered_count.max(MIN_QUEUED_QUERY_COUNT) as u32
     }
@@ -106,10 +113,24 @@ mod tests {
                 let now = start + Duration::from_millis(time_ms);
                 order.add_query(time_ms, now);
                 time_ms.checked_sub(latency_ms).inspect(|elapsed_ms| order.remove_query(elapsed_ms / interval_ms));
-                order.is_congested(Duration::from_millis(50), now)
+                order.is_congested(Duration::from_millis(50), 0, now)
             });
             assert_eq!(congestion_time_ms, expected_ms, "{latency_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_link_whose_queries_were_dropped_takes_one_probe_and_recovers_with_its_answer() {
+        let (start, mut order, latency) = (Instant::now(), QueueOrder::default(), Duration::from_millis(50));
+        (0..100).for_each(|id| order.add_query(id, start));
+        let now = start + Duration::from_secs(5);
+        assert_eq!([0, 1].map(|unsent_count| order.is_congested(latency, unsent_count, now)), [false, true]);
+        order.add_query(100, now);
+        assert!(order.is_congested(latency, 0, now));
+        order.remove_query(100);
+        order.record_answer(now, latency);
+        while order.pop_overtaken_query().is_some() {}
+        assert!(!order.is_congested(latency, 100, now));
     }
 
     #[test]
