@@ -38,8 +38,12 @@ def slow_one_relay(cluster: PinnedCluster) -> Verdict:
     classify_replies(cluster, slow_relay)
     cluster.start_and_wait()
     rate = round(0.042 * cluster.measure_peak())
-    other_load = cluster.start_load(f"--rate {9 * rate} --threads 16 --clients-per-thread 16 --cold-share 0.2 {OPTIONS}")
-    load = cluster.start_load(f"--rate {rate} --threads 1 {OPTIONS}", config_path=cluster.write_relay_list(healthy_relay))
+    other_load = cluster.start_load(
+        f"--rate {9 * rate} --threads 16 --clients-per-thread 16 --cold-share 0.2 {OPTIONS}"
+    )
+    load = cluster.start_load(
+        f"--rate {rate} --threads 1 {OPTIONS}", config_path=cluster.write_relay_list(healthy_relay)
+    )
     load.sleep_until(3)
     if IS_CONTROL:
         cluster.stop_nodes(slow_relay)

@@ -43,11 +43,14 @@ def run_surge(cluster: PinnedCluster) -> Verdict:
     refusal_ms = max(report["refusal_latency"]["max_ms"] or 0 for report in reports)
     reasons = {reason for report in reports for reason in report["refusal_reasons"]}
     normal_ms, later_ms = (
-        statistics.mean(entry["p50_ms"] for entry in base_timeline[start : start + 2]) for start in (2, RECOVERED_SECONDS)
+        statistics.mean(entry["p50_ms"] for entry in base_timeline[start : start + 2])
+        for start in (2, RECOVERED_SECONDS)
     )
     later_count, _ = count_refusals(base_report, RECOVERED_SECONDS)
     has_bug = goodput < MIN_GOODPUT_FRACTION * peak and not IS_CONTROL
-    has_bug |= refusal_ms >= MAX_REFUSAL_MS or not reasons <= {"overloaded"} or later_count > 0 or later_ms > 2 * normal_ms
+    has_bug |= (
+        refusal_ms >= MAX_REFUSAL_MS or not reasons <= {"overloaded"} or later_count > 0 or later_ms > 2 * normal_ms
+    )
     return has_bug, (
         f"goodput {goodput:.0f}/s of a peak of {peak:.0f}/s; refusals {reasons} took up to {refusal_ms:.0f} ms; "
         f"2 s later {later_count} refusals, and p50 {later_ms:.0f} ms after {normal_ms:.0f} ms before"

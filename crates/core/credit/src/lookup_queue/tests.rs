@@ -118,7 +118,7 @@ fn an_overload_shortens_the_wait_until_a_second_after_its_last_refusal() {
 
 #[test]
 fn a_burst_may_drain_for_a_second_but_a_growing_queue_is_an_overload_sooner() {
-    for (burst_count, arrivals_per_step, expected_ms) in [(90, 0, None), (0, 3, Some(590))] {
+    for (burst_count, arrivals_per_step, expected_ms) in [(90, 0, None), (0, 3, Some(600))] {
         let mut simulation = Simulation::new([0; OPERATOR_COUNT]);
         (0..burst_count).for_each(|_| simulation.push_lookup(QUORUM));
         for step_index in 1..=100 {
@@ -172,6 +172,6 @@ fn a_pause_of_the_relay_extends_the_waits_by_its_duration() {
     simulation.push_lookup(QUORUM);
     simulation.time_ms = 2000;
     simulation.push_lookup(QUORUM);
-    simulation.run_until(5000);
-    assert_eq!(simulation.decisions, [3000, 4100].map(|time_ms| Some((time_ms, Decision::Overloaded))));
+    simulation.run_until(5100);
+    assert_eq!(simulation.decisions, [3000, 5000].map(|time_ms| Some((time_ms, Decision::Overloaded))));
 }

@@ -241,7 +241,7 @@ fn the_work_for_each_offered_lookup_does_not_rise_when_the_capacity_of_all_opera
             "{fraction}: {counts:?}"
         );
         previous_work = counts.work;
-        eprintln!("{counts:?}");
+        assert!(counts.max_refusal_latency < Duration::from_secs(1), "{fraction}: {counts:?}");
         let peak = fraction * FULL_CAPACITY * OPERATOR_COUNT as f64 / QUORUM_SIZE as f64;
         assert_eq!(counts.refused > 0, peak < LOOKUPS_PER_SECOND, "{fraction}: {counts:?}");
         let min_count =

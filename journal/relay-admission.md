@@ -1,0 +1,33 @@
+# One queue for a relay's lookups
+
+Release 0.4.0 had two admission systems at a relay. Credit bounded each link, and the load controller shed by the operators' third-largest
+backlog. `docs/relay.md` states the rules that replaced them (F1074 to F1078, F1081, K120).
+
+## The problem
+
+- The controller shed from a backlog of 240 ms and then aimed 12% below the measured rate. A circular scan is most efficient with long passes, so it refused lookups that the operators could serve.
+  The backlog also added the I/O threads' time to the scan's, although they run side by side: a pass of 150 ms at 11,500 queries a second counted as 240 ms, by calculation.
+- A load that started from idle counted as a surge and got no grace period.
+- A lookup without credit at one or two operators failed at once, raised the sampling rate, and made samples avoid healthy operators. With three, it polled in no order.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What bounds the operators' queues | Credit alone, which keeps a saturated scan busy with batches of `max_backlog_ms` | A controller with higher thresholds: it still has to estimate the capacity |
+| Dividing the credit | Max-min fair shares, where a link at 75% of its grant counts as unlimited | All spare credit to every link: by calculation, 24 saturated links overshoot by the whole total. Twice each link's use as its demand: it limits a busy relay at half of the capacity |
+| How long a lookup waits | 1 s, 400 ms while the queue grows, and 100 ms in an overload | Always 100 ms: a failover repeats 200 to 500 ms of work. Always 1 s: refusals at two relays would take 2 s. Always 500 ms, which was built first: it refuses bursts that drain |
+| Order | Oldest first. Later lookups may pass, but not take the credit that the four oldest have collected | Strict order: two operators without credit would block all lookups. Free passing: a lookup needs five credits at once, so the order would be random |
+| The seven requests of a full query | They outwait other lookups, and the controller does not shed them | A shared priority: it changes the wire format, and old clients would lack it |
+| New readers | The gate sheds the fraction that the queue refuses | Shedding all of them while the queue is long: their queries follow up to a second later, so it would oscillate |
+| A queue in the network | A link takes no query that would wait 0.8 s at its recent rate of answers, except one probe in 200 ms | The age of the oldest query alone: at nine times the link's rate, 7 s would be queued by then |
+| An avoided operator's return | Its penalty decays over seconds | The relay's own probes: a slow operator answers a single query in time |
+| A version that the relay has not offered | A future one waits 200 ms at the relay. An older one is forwarded, since the operator decides at once | Refusing every such manifest: behind a balancer, a relay may have skipped a version that another has offered |
+
+No frame has changed. A relay of 0.4.0 counts a full share once, so a scan server's hard limit counts shares and not their cost.
+
+## Wrong guesses
+
+- We expected a late or silent member to justify another quorum at any load. With 30% of the CPU time stolen, such repetitions and resends added up to 35% to the operators' work in one run, just when
+  they were full. A lookup now stays for its first second unless five other operators have credit.
+- The first rule for a congested link had no probe. An operator that had dropped 32 queries would have stayed unused until its link closed after 30 s.
