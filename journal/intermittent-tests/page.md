@@ -7,3 +7,6 @@
 
 The search crate's tests are seeded and use no clock or socket. With the real data, they passed 20 of 20 runs on two or
 six cores with one to four threads.
+
+Two races in `page-recovery.test.ts` were found by reading, and not seen failing. The test of the first view could take the client's request for that of a slow
+loader, so it now withholds the client's module. The test of a missing module could expire the timer of a main script that was still loading, so it now waits for that script.

@@ -78,6 +78,8 @@ describe("the page's recovery", () => {
 
     test("validates its first view, which a restored tab may have in its cache", async (context) => {
       const visit = await Visit.create(context, site, getBrowser());
+      // Without its module, the client cannot request a view of its own before a slow loader does.
+      visit.handleRequest = (request) => (request.path.startsWith("/lookup.") ? undefined : forwardRequest(request));
       await visit.loadPage();
       await waitUntil(() => visit.listRequests(VIEW_PATH).length > 0);
       assert.equal(visit.listRequests(VIEW_PATH)[0]?.response.req.headers["cache-control"], "max-age=0");
@@ -123,6 +125,8 @@ describe("the page's recovery", () => {
         await visit.startLoading(LINK);
         await waitUntil(() => visit.listRequests(prefix).length > 0 && visit.listRequests(VIEW_PATH).length > 0);
         await visit.reader.waitUntil('document.getElementById("worker-source")');
+        // A main script that is still loading would time out too, and then remove the alert.
+        if (prefix !== "/main.") await visit.reader.waitUntil('document.getElementById("operators").textContent');
         await expireTimersUntilAlert(visit);
         assert.match(await visit.reader.getText("#alert"), /Reload/);
         visit.handleRequest = forwardRequest;
