@@ -17,6 +17,7 @@ import itertools
 import json
 import os
 import random
+import re
 import resource
 import signal
 import string
@@ -32,11 +33,12 @@ from fixture.edit_api import EditClient
 from fixture.relays import RelayedCluster
 from fixture.scenario import log_message, require_condition, wait_until
 
-EDITS_PER_SECOND = 8.3
 SINGLE_EDIT_KEY_COUNT = 200
 SEARCH_COUNT = 20
 CONTROL_SECONDS = 15
 PROGRESS_INTERVAL_SECONDS = 10
+LOG_FILTER = "warn,tpir_publisher=info,tpir_publisher::leader=debug"
+SECONDS_BY_UNIT = {"s": 1, "ms": 1e-3, "µs": 1e-6, "ns": 1e-9}
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 # The records of the table for each imported record.
 RECORD_STEPS = {"release": 5, "growth": 10}
@@ -59,6 +61,26 @@ def write_import(table_path: Path, path: Path, scenario: str) -> tuple[int, dict
             import_file.write(json.dumps(record) + "\n")
             row_count += 1
     return row_count, keys_by_word
+
+
+def describe_sequencer(log_lines: list[str]) -> str:
+    """Adds up the leader's trials, and its versions by whether they changed over 1 MB."""
+
+    def sum_seconds(entries: list[dict[str, Any]], field: str) -> str:
+        matches = (re.fullmatch(r"([\d.]+)(.*)", entry[field]) for entry in entries)
+        return f"{sum(float(match[1]) * SECONDS_BY_UNIT[match[2]] for match in matches if match):.0f} s"
+
+    entries = [json.loads(line) for line in log_lines if line.startswith("{") and line.endswith("}")]
+    trials = [entry for entry in entries if entry["message"] == "prepared bulk requests"]
+    parts = [f"{len(trials)} trials {sum_seconds(trials, 'elapsed')}"]
+    for name, is_large in (("large", True), ("small", False)):
+        versions = [entry for entry in entries if "planning_time" in entry and (entry["changed_bytes"] > 1e6) == is_large]
+        times = f"{sum_seconds(versions, 'elapsed')} (planning {sum_seconds(versions, 'planning_time')})"
+        parts.append(f"{len(versions)} {name} versions {times}")
+    for entry in entries:
+        if "relayout" in entry["message"] or entry["level"] == "WARN":
+            log_message(json.dumps(entry)[:300])
+    return "sequencer: " + ", ".join(parts)
 
 
 class Measurement:
@@ -154,6 +176,7 @@ class Measurement:
         def read_megabytes() -> float:
             return cluster.sum_metric(cluster.publishers, "tpir_publisher_changed_bytes_total") / 1e6
 
+        old_line_count = len(cluster.read_log(leader).splitlines())
         lines, phase, phase_start, logged_seconds = [], "comparing", 0.0, 0.0
         old_cpu, old_megabytes, shares = self.read_cpu_seconds(importer, leader), read_megabytes(), []
         while phase:
@@ -176,6 +199,7 @@ class Measurement:
                     f"mean share {sum(shares) / len(shares):.0f}%; CPU s: {roles}"
                 )
                 phase, phase_start, old_cpu, old_megabytes, shares = next_phase, seconds, cpu, megabytes, []
+        lines.append(describe_sequencer(cluster.read_log(leader).splitlines()[old_line_count:]))
         lines.append(f"Raft term: {cluster.read_metric(leader, 'tpir_publisher_term')}")
         outcome = "STOPPED" if importer.poll() is None else f"exit code {importer.returncode}"
         importer.kill()
@@ -201,7 +225,7 @@ class Measurement:
             start_time, edits = time.monotonic(), []
             watcher = pool.submit(self.watch_import, importer, scenario, row_count)
             while not watcher.done():
-                scheduled_time = start_time + len(edits) / EDITS_PER_SECOND
+                scheduled_time = start_time + len(edits) / self.arguments.edit_rate
                 time.sleep(max(0, scheduled_time - time.monotonic()))
                 edits.append(pool.submit(self.send_edit, scheduled_time))
             latencies, lines = sorted(edit.result() for edit in edits), watcher.result()
@@ -221,6 +245,7 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--scenario", action="append", choices=RECORD_STEPS, help="default: both")
     parser.add_argument("--rate", type=int, default=1200, help="lookups a second; 0 for none")
+    parser.add_argument("--edit-rate", type=float, default=8.3, help="single edits a second")
     parser.add_argument("--time-limit", type=int, default=360, help="seconds for each import")
     arguments, summary = parser.parse_args(), []
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -235,6 +260,8 @@ def main() -> None:
         cluster.binary = str(arguments.binary.resolve())
         cluster.create_local("--import", arguments.table.resolve(), "--browser-tls")
         log_message(f"created {cluster.directory}")
+        for path in map(cluster.get_config_path, cluster.publishers):
+            path.write_text(path.read_text().replace("[node]\n", f'[node]\nlog_filter = "{LOG_FILTER}"\n'))
         cluster.start_and_wait(timeout_seconds=600)
         cluster.wait_for_relays()
         log_message("started the nodes")

@@ -204,9 +204,10 @@ pub fn submit_request(
     let (replica, started_at) = (&caller.state.replica, Instant::now());
     let open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
     let restarts_timeout = request.record.is_none() && request.get_class() == RequestClass::Bulk;
+    let deferring_puts = caller.session.queue.track_deferring_puts(&request);
     let mut decision = caller.session.queue.push_back(request);
     async move {
-        let (_open_request, mut is_decided) = (open_request, false);
+        let (_guards, mut is_decided) = ((open_request, deferring_puts), false);
         let outcome = loop {
             let acknowledgment = async {
                 let outcome = (&mut decision).await;

@@ -27,6 +27,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// A load that defers this many records within [`GRACE_PERIOD`] is faster than indexing in place.
 const MIN_FAST_LOAD_KEY_COUNT: u64 = 2000;
+/// The same for a load whose requests mostly wait for the leader. Indexing in place would slow it, and so keep it below
+/// [`MIN_FAST_LOAD_KEY_COUNT`].
+const MIN_WAITING_LOAD_KEY_COUNT: u64 = 200;
 /// A relayout is stalled once its phase has lasted this much longer than all its earlier phases.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// A mirror is down after this long without a current receipt. One that downloads over a slow link has shorter gaps.
@@ -39,9 +42,17 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 struct IndexingPolicy {
     /// Since then, the backlog has never been empty.
     pending_since: Option<Instant>,
-    /// [`IndexBacklog::count_added_keys`] over the last [`GRACE_PERIOD`], oldest first.
-    added_counts: VecDeque<(Instant, u64)>,
+    /// Those of the last [`GRACE_PERIOD`], oldest first.
+    load_samples: VecDeque<(Instant, LoadSample)>,
     relayout: Option<RelayoutProgress>,
+}
+
+#[derive(Clone, Copy)]
+struct LoadSample {
+    /// See [`IndexBacklog::count_added_keys`].
+    added_count: u64,
+    /// See [`crate::session::RequestQueue::has_deferring_load`].
+    is_waiting: bool,
 }
 
 struct RelayoutProgress {
@@ -84,10 +95,10 @@ pub async fn index_backlog(replica: &Arc<Replica>, session: &Session) -> Result<
 
 impl IndexingPolicy {
     /// `job` is the session's newest relayout.
-    fn record_state(&mut self, unindexed_count: u64, added_count: u64, job: Option<RelayoutJob>, now: Instant) {
+    fn record_state(&mut self, unindexed_count: u64, load: LoadSample, job: Option<RelayoutJob>, now: Instant) {
         self.pending_since = (unindexed_count > 0).then(|| self.pending_since.unwrap_or(now));
-        self.added_counts.retain(|&(time, count)| now - time <= GRACE_PERIOD && count <= added_count);
-        self.added_counts.push_back((now, added_count));
+        self.load_samples.retain(|&(time, old)| now - time <= GRACE_PERIOD && old.added_count <= load.added_count);
+        self.load_samples.push_back((now, load));
         let job = job.filter(|job| job.phase.is_running() && !job.request.dry_run);
         self.relayout = job.map(|job| match self.relayout.take().filter(|old| old.job.layout_id == job.layout_id) {
             Some(old) if old.job.phase == job.phase => RelayoutProgress { job, ..old },
@@ -103,8 +114,13 @@ impl IndexingPolicy {
     /// Returns whether a relayout is likely to index the backlog sooner, provided that every operator can take part.
     /// `is_large` is whether the backlog takes longer to index in place than the table takes to rebuild.
     fn prefers_relayout(&self, is_large: bool, now: Instant) -> bool {
-        let counts = self.added_counts.front().zip(self.added_counts.back());
-        counts.is_some_and(|(first, last)| last.1 - first.1 >= MIN_FAST_LOAD_KEY_COUNT)
+        let samples = &self.load_samples;
+        let is_waiting = 2 * samples.iter().filter(|(_, sample)| sample.is_waiting).count() > samples.len();
+        let min_count = if is_waiting { MIN_WAITING_LOAD_KEY_COUNT } else { MIN_FAST_LOAD_KEY_COUNT };
+        samples
+            .front()
+            .zip(samples.back())
+            .is_some_and(|(first, last)| last.1.added_count - first.1.added_count >= min_count)
             || (is_large && self.relayout.as_ref().is_some_and(|relayout| !relayout.is_stalled(now)))
     }
 }
@@ -130,7 +146,9 @@ impl BacklogIndexer<'_> {
             *time = version.map_or(*time, |_| now);
         }
         let job = self.session.relayout.get_job();
-        self.policy.record_state(backlog.unindexed_count, backlog.count_added_keys(), job, now);
+        let load =
+            LoadSample { added_count: backlog.count_added_keys(), is_waiting: self.session.queue.has_deferring_load() };
+        self.policy.record_state(backlog.unindexed_count, load, job, now);
         if !backlog.has_unqueued_records() {
             self.sweep_keys = None;
         }
@@ -247,7 +265,12 @@ mod tests {
         let (mut policy, start) = (IndexingPolicy::default(), Instant::now());
         (0..1000).find(|&second| {
             let ((count, phase), now) = (get_state(second), start + Duration::from_secs(second));
-            policy.record_state(count, count, phase.map(create_job), now);
+            policy.record_state(
+                count,
+                LoadSample { added_count: count, is_waiting: false },
+                phase.map(create_job),
+                now,
+            );
             policy.is_due(now) && !policy.prefers_relayout(is_large, now)
         })
     }
@@ -267,5 +290,20 @@ mod tests {
         assert_eq!(find_start_second(false, build_and_stall(150)), Some(10));
         assert_eq!(find_start_second(true, build_and_stall(2)), Some(20));
         assert_eq!(find_start_second(true, build_and_stall(150)), Some(316));
+    }
+
+    #[test]
+    fn a_slow_load_is_waited_for_only_while_it_defers_records_and_waits_for_the_leader() {
+        let find_start_second = |keys_per_second: u64, is_waiting: fn(u64) -> bool| {
+            let (mut policy, start) = (IndexingPolicy::default(), Instant::now());
+            (0..1000).find(|&second| {
+                let (added_count, now) = (1 + keys_per_second * second, start + Duration::from_secs(second));
+                policy.record_state(added_count, LoadSample { added_count, is_waiting: is_waiting(second) }, None, now);
+                policy.is_due(now) && !policy.prefers_relayout(false, now)
+            })
+        };
+        assert_eq!(find_start_second(50, |second| second < 100 && second % 5 != 4), Some(103));
+        assert_eq!(find_start_second(50, |second| second % 5 == 0), Some(10));
+        assert_eq!(find_start_second(5, |_| true), Some(10));
     }
 }

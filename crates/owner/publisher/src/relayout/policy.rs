@@ -67,6 +67,7 @@ pub async fn is_edit_rate_low(store: &Store, queue: &RequestQueue) -> Result<boo
     let unchanged_row_count = std::iter::zip(&old_leaves, &leaves).filter(|(old, new)| old == new).count();
     let change_count = record_count.abs_diff(old_record_count).max((leaves.len() - unchanged_row_count) as u64);
     Ok(queue.count_import_steps() == old_step_count
+        && !queue.has_deferring_load()
         && change_count <= MAX_CHANGES_PER_SECOND * CHECK_INTERVAL.as_secs())
 }
 

@@ -1,13 +1,16 @@
 //! The requests that wait for a version.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tpir_protocol::edit::ErrorReply;
 
 use super::request::{Request, RequestClass};
+
+/// See [`RequestQueue::has_deferring_load`].
+const MIN_LOAD_PUT_COUNT: usize = 200;
 
 /// The decision on a request. It holds only if `version` survives, so it is reported once `version` is acknowledged.
 pub struct Outcome {
@@ -27,6 +30,19 @@ pub struct RequestQueue {
     classes: [Mutex<VecDeque<QueuedRequest>>; 2],
     arrival: Notify,
     import_step_count: AtomicU64,
+    open_deferring_put_count: AtomicUsize,
+}
+
+/// Counts a request's puts that defer the index until it is dropped.
+pub struct DeferringPutGuard<'a> {
+    queue: &'a RequestQueue,
+    put_count: usize,
+}
+
+impl Drop for DeferringPutGuard<'_> {
+    fn drop(&mut self) {
+        self.queue.open_deferring_put_count.fetch_sub(self.put_count, Ordering::Relaxed);
+    }
 }
 
 impl RequestQueue {
@@ -65,6 +81,18 @@ impl RequestQueue {
     /// Rises whenever the leader takes a bulk request of an import or a revert.
     pub fn count_import_steps(&self) -> u64 {
         self.import_step_count.load(Ordering::Relaxed)
+    }
+
+    /// The handler of `request` holds the guard until it replies.
+    pub fn track_deferring_puts(&self, request: &Request) -> DeferringPutGuard<'_> {
+        let put_count = request.count_deferring_puts();
+        self.open_deferring_put_count.fetch_add(put_count, Ordering::Relaxed);
+        DeferringPutGuard { queue: self, put_count }
+    }
+
+    /// Returns whether a part of a large import that defers the index awaits its reply.
+    pub fn has_deferring_load(&self) -> bool {
+        self.open_deferring_put_count.load(Ordering::Relaxed) >= MIN_LOAD_PUT_COUNT
     }
 
     pub fn count_requests(&self, class: RequestClass) -> usize {

@@ -6,7 +6,7 @@ use tpir_protocol::edit::{ErrorReply, ReserveRequest};
 use tpir_protocol::history::EditNote;
 use tpir_table::RequestRecord;
 
-use super::edit::ConditionalEdit;
+use super::edit::{ConditionalEdit, EditAction};
 use crate::credentials::Credential;
 
 /// A request with more operations is a bulk request.
@@ -94,6 +94,11 @@ impl Request {
     /// Returns a request that fails with `rejection`, unless an earlier attempt with its idempotency key was applied.
     pub fn from_rejection(rejection: ErrorReply) -> Self {
         Self { rejection: Some(rejection), ..Self::new(Change::Barrier) }
+    }
+
+    pub fn count_deferring_puts(&self) -> usize {
+        let Change::Edits(edits) = &self.change else { return 0 };
+        edits.iter().filter(|edit| edit.defer_index && matches!(edit.action, EditAction::Put(_))).count()
     }
 
     pub fn get_class(&self) -> RequestClass {
