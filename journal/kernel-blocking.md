@@ -112,3 +112,26 @@ to L1 859 to 868. In another run, touching each page ahead gave 866 against 866.
 host's speed changed. In one process, the kernel with the model's output stage was no faster, and it too reached 900.
 Persistent sums were therefore not built. Below batch 300 the model stays slow even when every load hits L1, as long as
 its prefetches run: the slower vCPUs are out of memory bandwidth.
+
+## Third attempt: the cache level of the prefetch
+
+At the one-host peak a pass has a batch of 100 to 250. The CPU times of release 0.4.0 fitted 83 ms + 0.48 ms for each query, so the read from DRAM and the arithmetic added up
+where they should overlap. All earlier variants prefetched into L1 or bypassed L2. Our explanation is that a request from DRAM then holds one of L1's few miss buffers, and the inner
+loop needs seven of those in each step for lines that are in L2. No counter confirms that, since the guest has none.
+
+Four threads of a busy Zen 4 host, each with 24,576 rows by 57 blocks. Cells are median CPU ms for 1.12 GB of masks' products. The variants of a row alternated nine times in one process, and gave equal
+answers. `experiments/kernel/prefetch-hints.patch` has them and the driver.
+
+| Batch | Into L1 (0.4.0) | Into L2 (**chosen**) | Hint T2 | Into L2, and into L1 just ahead | Into L2, with a second cursor | No prefetch |
+|---|---|---|---|---|---|---|
+| 8 | 67 | 70 | 69 | 76 | 72 | 57 |
+| 48 | 94 | 74 | 66 | 65 | 71 | 93 |
+| 96 | 125 | 88 | 86 | 91 | 94 | 146 |
+| 144 | 135 | 122 | 120 | 124 | 124 | 181 |
+| 192 | 178 | 170 | 170 | 165 | 172 | 225 |
+| 384 | 334 | 338 | 332 | 345 | 329 | 372 |
+
+A pass now costs the larger of its read and its arithmetic. Distances of 0.75 to 4 times the present one were equal within the noise, and a quarter was 15 to 30% slower above batch 100.
+The `avx2` kernel gained 10 to 12% at batches 16 and 64, and 2% at 128, in two alternated runs on that host. AArch64 is unchanged, because we cannot time it.
+
+**Wrong guess:** the second attempt concluded that small batches are out of memory bandwidth, because they stayed slow "as long as its prefetches run".
