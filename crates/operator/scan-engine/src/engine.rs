@@ -12,10 +12,6 @@ use crate::settings::EngineSettings;
 use crate::version::MatrixVersion;
 use crate::writer::MatrixLoader;
 
-/// The scan uses all the CPU time that it gets, so it must yield to the threads that receive and send its queries.
-/// It keeps a quarter of a contested core, so that admitted queries complete while those threads shed others.
-const SCAN_THREAD_NICENESS: i32 = 5;
-
 /// Dropping the engine stops its threads. Its matrices then answer nothing.
 pub struct Engine {
     settings: EngineSettings,
@@ -29,13 +25,8 @@ impl Engine {
         let engine = Self { settings, pool, device_pool: None };
         for _ in 0..settings.thread_count {
             let pool = engine.pool.clone();
-            std::thread::Builder::new().name("scan".into()).spawn(move || {
-                // Elsewhere than on Linux, niceness belongs to the whole process. A failure only costs latency.
-                if cfg!(target_os = "linux") {
-                    let _ = rustix::process::nice(SCAN_THREAD_NICENESS);
-                }
-                pool.run_thread();
-            })?;
+            // At a lower priority these threads would wait for busy cores beside idle ones. See `journal/one-host-peak.md`.
+            std::thread::Builder::new().name("scan".into()).spawn(move || pool.run_thread())?;
         }
         Ok(engine)
     }

@@ -44,7 +44,7 @@ struct PoolState {
 
 pub(crate) struct Pool {
     /// Not `parking_lot`'s, which hands the lock to a scan thread before that runs, and makes a waiting I/O thread give up
-    /// its time slice. On a busy core, each query would then wait for the low-priority scan thread to be scheduled.
+    /// its time slice. On a busy core, each query would then wait for the scan thread to be scheduled.
     state: Mutex<PoolState>,
     state_changed: Condvar,
     max_loaded_thread_count: usize,

@@ -65,7 +65,7 @@ pub fn run(config: Config) -> Result<()> {
     result
 }
 
-/// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
+/// With new readers, handshakes can need as much CPU time as the scan.
 fn create_runtime(
     core_count: f64,
     poll_interval: Option<Duration>,
