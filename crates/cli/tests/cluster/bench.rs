@@ -55,7 +55,9 @@ fn visits_search_and_then_check_the_first_hit() {
     let (visits, lookups) = (run_bench("--visits"), run_bench(""));
     assert_eq!((&visits["wrong"], &visits["refused"]), (&0.into(), &0.into()));
     assert_eq!(visits["checked"], visits["lookups"]);
-    assert!(visits["bytes_up"].as_u64().unwrap() > 2 * lookups["bytes_up"].as_u64().unwrap(), "{visits} {lookups}");
+    // A relay on a busy host can make a lookup repeat its query.
+    let attempt_bytes = lookups["bytes_up"].as_f64().unwrap() / lookups["attempts_per_lookup"].as_f64().unwrap();
+    assert!(visits["bytes_up"].as_f64().unwrap() > 2.0 * attempt_bytes, "{visits} {lookups}");
 }
 
 #[test]

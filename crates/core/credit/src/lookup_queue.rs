@@ -12,7 +12,7 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 const GROWING_QUEUE_WAIT: Duration = Duration::from_millis(400);
 /// The wait if another quorum has credit, or during an overload.
 const SHORT_WAIT: Duration = Duration::from_millis(100);
-/// An overload lasts for this long after the latest refusal.
+/// An overload lasts for this long after three operators have caused a refusal. Meanwhile a redirection would only delay one.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 /// An operator counts as full for this long after it has lacked credit.
 const FULL_DURATION: Duration = GROWING_QUEUE_WAIT;
@@ -143,8 +143,10 @@ impl<T> LookupQueue<T> {
             } else if lacking.is_empty() {
                 self.admitted_count += 1.0;
                 Decision::Forward(reservations)
-            } else if self.has_expired(lookup, now) && self.lacks_quorum(health, lacking, now) {
-                // A client that has reached its own limit does not shorten the waits of the others.
+            } else if self.has_expired(lookup, now)
+                && (now < self.overloaded_until || self.lacks_quorum(health, lacking, now))
+            {
+                // Only three full operators start or prolong an overload. A client at its own limit does not.
                 if !(lacking & full).is_empty() && self.lacks_quorum(health, OperatorSet::default(), now) {
                     (self.overloaded_until, self.refused_count) = (now + OVERLOAD_DURATION, self.refused_count + 1.0);
                     self.peak.0 = 0;

@@ -132,6 +132,21 @@ fn a_burst_may_drain_for_a_second_but_a_growing_queue_is_an_overload_sooner() {
 }
 
 #[test]
+fn two_operators_do_not_prolong_an_overload() {
+    let mut simulation = Simulation::new([0; OPERATOR_COUNT]);
+    simulation.push_lookup(QUORUM);
+    simulation.run_until(1100);
+    simulation.add_credit(&[3, 4, 5, 6, 7]);
+    for end_ms in [1700, 2000, 2300] {
+        simulation.run_until(end_ms - 100);
+        simulation.push_lookup(QUORUM);
+    }
+    simulation.run_until(2400);
+    let redirect_at = |time_ms| Some((time_ms, Decision::Redirect(create_set(&[1, 2]))));
+    assert_eq!(simulation.decisions[1..], [Some((1700, Decision::Overloaded)), redirect_at(2000), redirect_at(2300)]);
+}
+
+#[test]
 fn a_client_at_its_own_limit_causes_no_overload() {
     let mut simulation = Simulation { shortage: Shortage::Lookup, ..Simulation::new([0; OPERATOR_COUNT]) };
     simulation.push_lookup(QUORUM);
