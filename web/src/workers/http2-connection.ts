@@ -32,6 +32,8 @@ export interface Server {
 export class Http2Connection {
   /** The server's, once the handshake has shown it. */
   publicKey: Uint8Array | undefined;
+  /** Includes the resolution of the name. It rejects if no TCP connection opens. */
+  readonly tcpHandshakeMs: Promise<number>;
   /** Aborted once the connection has been destroyed. */
   readonly #lifetime = new AbortController();
   #socket: Socket | undefined;
@@ -51,7 +53,11 @@ export class Http2Connection {
     openProbe: () => Http2Connection,
   ) {
     this.#openProbe = openProbe;
-    this.#pendingSession = this.#connect(trust).catch((error: unknown) => {
+    const startedAtMs = performance.now();
+    const pendingSocket = connectSocket(server.host, server.port, this.#lifetime.signal);
+    this.tcpHandshakeMs = pendingSocket.then(() => performance.now() - startedAtMs);
+    this.tcpHandshakeMs.catch(() => {});
+    this.#pendingSession = this.#connect(pendingSocket, trust).catch((error: unknown) => {
       this.destroy();
       throw error;
     });
@@ -115,9 +121,9 @@ export class Http2Connection {
     this.#socket?.destroy();
   }
 
-  async #connect(trust: Trust): Promise<ClientHttp2Session> {
-    const { host, port, tls } = this.server;
-    const tcpSocket = await connectSocket(host, port, this.#lifetime.signal);
+  async #connect(pendingSocket: Promise<Socket>, trust: Trust): Promise<ClientHttp2Session> {
+    const { tls } = this.server;
+    const tcpSocket = await pendingSocket;
     const connectedAtMs = performance.now();
     const socket = tls ? this.#startHandshake(tcpSocket, tls, trust) : tcpSocket;
     this.#socket = socket.setTimeout(IDLE_TIMEOUT_MS, () => this.destroy());

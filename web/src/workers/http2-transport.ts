@@ -34,14 +34,29 @@ export class Http2Transport implements Transport {
     return this.#getConnection(server, trust).sendRequest(request, signal);
   }
 
-  async fetchFromRelay(request: RelayRequest, signal: AbortSignal, trust: Trust): Promise<Reply> {
+  async fetchFromRelay(
+    request: RelayRequest,
+    signal: AbortSignal,
+    trust: Trust,
+    handleHandshake?: (durationMs: number) => void,
+  ): Promise<Reply> {
     const url = new URL(request.relayUrl);
     // The configuration's validation allows `http:` only for a loopback address.
     const usesTls = url.protocol !== "http:";
     const { host, port } = parseEndpoint(`${url.hostname}:${url.port || (usesTls ? 443 : 80)}`);
     const tls = usesTls ? this.#createRelayTls(host) : undefined;
     const connection = this.#getConnection({ party: url.origin, host, port, authority: url.host, tls }, trust);
-    return connection.sendRequest({ ...request, path: url.pathname.replace(/\/$/, "") + request.path }, signal);
+    // The caller may free its state once the request has ended.
+    let isPending = true;
+    void connection.tcpHandshakeMs.then(
+      (durationMs) => isPending && handleHandshake?.(durationMs),
+      () => {},
+    );
+    return connection
+      .sendRequest({ ...request, path: url.pathname.replace(/\/$/, "") + request.path }, signal)
+      .finally(() => {
+        isPending = false;
+      });
   }
 
   close(): void {

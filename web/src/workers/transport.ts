@@ -67,8 +67,13 @@ export interface Transport {
   /** Posts `request` and returns a reply with status 200. Throws on any other outcome. */
   postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): Promise<Reply>;
 
-  /** The same for a relay. */
-  fetchFromRelay(request: RelayRequest, signal: AbortSignal, trust: Trust): Promise<Reply>;
+  /** The same for a relay. If the platform shows the duration of the connection's TCP handshake, `handleHandshake` gets it. */
+  fetchFromRelay(
+    request: RelayRequest,
+    signal: AbortSignal,
+    trust: Trust,
+    handleHandshake?: (durationMs: number) => void,
+  ): Promise<Reply>;
 
   /** May start to upload `request`, whose body will probably start that of the next POST to a relay. */
   startUpload?(request: RelayRequest): void;
@@ -91,7 +96,9 @@ export async function sendRequest(
   let timer = startTimer();
   try {
     const { advice, chunks } = await ("relayUrl" in request
-      ? transport.fetchFromRelay(request, controller.signal, trust)
+      ? transport.fetchFromRelay(request, controller.signal, trust, (durationMs) =>
+          exchange.recordHandshake(durationMs),
+        )
       : transport.postRequest(request, controller.signal, trust));
     handleChunk?.(0);
     if (advice !== undefined) exchange.recordAdvice(advice, performance.now());

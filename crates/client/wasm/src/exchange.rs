@@ -92,6 +92,15 @@ impl Exchange {
         Ok(())
     }
 
+    /// Records the duration of the TCP handshake of a request to a relay.
+    #[wasm_bindgen(js_name = recordHandshake)]
+    pub fn record_handshake(&self, duration_ms: f64) -> Result<(), JsError> {
+        if let Destination::Relay(exchange) = &self.0 {
+            exchange.record_handshake(parse_milliseconds(duration_ms)?);
+        }
+        Ok(())
+    }
+
     /// A relay's advice is in its view, so its header is ignored.
     #[wasm_bindgen(js_name = recordAdvice)]
     pub fn record_advice(&self, header: &str, now_ms: f64) -> Result<(), JsError> {

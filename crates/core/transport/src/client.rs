@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -90,6 +90,7 @@ impl HttpClient {
                 traffic: Arc::default(),
                 is_slow,
                 socket_addresses,
+                tcp_handshake_duration: OnceLock::new(),
             }),
             unsent_request_permits: Arc::new(Semaphore::new(MAX_UNSENT_REQUESTS)),
             state: Mutex::new(ConnectionState::Unused),
@@ -124,6 +125,11 @@ impl HttpClient {
     /// Returns the TCP payload bytes that this client's connections have received, unfinished replies included.
     pub fn count_received_bytes(&self) -> u64 {
         self.shared.link.traffic.received.load(Ordering::Relaxed)
+    }
+
+    /// Returns the time that the first TCP handshake took, once one has completed. The server's process need not be running.
+    pub fn get_tcp_handshake_duration(&self) -> Option<Duration> {
+        self.shared.link.tcp_handshake_duration.get().copied()
     }
 
     /// Returns whether a connection is opening, or is open and accepts requests. Performs no I/O.

@@ -3,8 +3,8 @@
 use std::future::{pending, poll_fn};
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -84,6 +84,8 @@ pub(crate) struct Link {
     pub traffic: Arc<Traffic>,
     /// See [`crate::HttpClient::for_slow_link`].
     pub is_slow: bool,
+    /// Of the first connection.
+    pub tcp_handshake_duration: OnceLock<Duration>,
 }
 
 /// The connection closes when this handle has been dropped and no request is open.
@@ -268,10 +270,12 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
 async fn run_connection_to(address: &str, link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
     let candidates = timeout(RESOLUTION_TIMEOUT, resolve_address(address, link.socket_addresses.as_deref())).await;
     let candidates = candidates.map_err(|_| format!("name resolution timed out after {RESOLUTION_TIMEOUT:?}"))??;
-    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let started_at = Instant::now();
+    let deadline = started_at + CONNECT_TIMEOUT;
     let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
     let (stream, peer_address) =
         timeout_at(deadline, connect_any_address(candidates)).await.map_err(describe_timeout)??;
+    link.tcp_handshake_duration.get_or_init(|| started_at.elapsed());
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());

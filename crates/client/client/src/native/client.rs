@@ -22,7 +22,7 @@ use super::process_local::ProcessLocal;
 use super::reservation_directory::ReservationDirectory;
 use super::root_directory::RootDirectory;
 use super::stall_monitor::StallMonitor;
-use super::transport::ReplyByteCounter;
+use super::transport::{HandshakeObserver, ReplyByteCounter};
 use super::worker::{extend_timeout, run_with_margin};
 use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
 use crate::sans_io::{
@@ -446,13 +446,15 @@ impl Shared {
     async fn await_relay(&self, exchange: &mut RelayExchange) -> Result<Bytes, NetError> {
         let &RelayRequest { ref base_url, ref path, ref body, max_reply_bytes } = exchange.get_request();
         let builder = http::Request::builder().method(if body.is_some() { Method::POST } else { Method::GET });
-        let counter = ReplyByteCounter::default();
-        let builder = builder.uri(format!("{base_url}{path}")).extension(counter.clone());
+        let (counter, observer) = (ReplyByteCounter::default(), HandshakeObserver::default());
+        let builder = builder.uri(format!("{base_url}{path}")).extension(counter.clone()).extension(observer.clone());
         let request = builder.body(body.clone().unwrap_or_default())?;
         let (base_url, revisions) = (base_url.clone(), self.transport_revision.subscribe());
         let send_request = || self.transport.fetch_from_relay(&base_url, request, max_reply_bytes);
         let count_bytes = || self.transport.count_relay_bytes(&base_url);
-        Ok(await_reply(&mut (exchange, counter), send_request, count_bytes, revisions, self.clock_origin).await?.body)
+        Ok(await_reply(&mut (exchange, counter, observer), send_request, count_bytes, revisions, self.clock_origin)
+            .await?
+            .body)
     }
 }
 

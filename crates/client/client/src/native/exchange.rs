@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::TransportReply;
-use super::transport::ReplyByteCounter;
+use super::transport::{HandshakeObserver, ReplyByteCounter};
 use crate::NetError;
 use crate::sans_io::{Exchange, RelayExchange};
 
@@ -34,14 +34,15 @@ impl RunningExchange for Exchange {
     }
 }
 
-/// The counter is the one in the extensions of the exchange's request.
-impl RunningExchange for (&mut RelayExchange, ReplyByteCounter) {
+/// The counter and the observer are those in the extensions of the exchange's request.
+impl RunningExchange for (&mut RelayExchange, ReplyByteCounter, HandshakeObserver) {
     fn is_permitted(&self) -> bool {
         self.0.is_permitted()
     }
 
     fn update_deadline(&mut self, byte_count: u64, now: Duration) -> Duration {
         let (exchange, reply_byte_count) = (&mut *self.0, self.1.take_count());
+        self.2.get_duration().into_iter().for_each(|duration| exchange.record_handshake(duration));
         exchange.record_bytes(reply_byte_count, now);
         exchange.record_connection_bytes(byte_count.saturating_sub(reply_byte_count), now);
         exchange.get_deadline()

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 use std::process;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
@@ -49,6 +49,16 @@ impl ReplyByteCounter {
     /// Returns the number of bytes since the previous call.
     pub(super) fn take_count(&self) -> u64 {
         self.0.swap(0, Ordering::Relaxed)
+    }
+}
+
+/// In the extensions of a request, it receives the client that sends that request.
+#[derive(Clone, Default)]
+pub(super) struct HandshakeObserver(Arc<OnceLock<HttpClient>>);
+
+impl HandshakeObserver {
+    pub(super) fn get_duration(&self) -> Option<Duration> {
+        self.0.get()?.get_tcp_handshake_duration()
     }
 }
 
@@ -270,10 +280,13 @@ impl HttpTransport {
         &self,
         pool_index: usize,
         endpoint: &str,
-        request: http::Request<Bytes>,
+        mut request: http::Request<Bytes>,
         max_reply_bytes: usize,
     ) -> Result<TransportReply, NetError> {
         let client = self.get_http_client(pool_index, endpoint)?;
+        if let Some(observer) = request.extensions_mut().remove::<HandshakeObserver>() {
+            observer.0.get_or_init(|| client.clone());
+        }
         let idle_timeout = Request::compute_idle_timeout(request.body().len());
         let result = tokio::select! {
             biased;

@@ -14,7 +14,7 @@ use tpir_protocol::sealing::PadNonce;
 use tpir_protocol::{decode, encode};
 
 use super::relays::{Download, FailureCause, Relays};
-use super::request_status::{RequestOutcome, RequestStatus, UploadGuard};
+use super::request_status::{RequestOutcome, RequestStatus};
 use crate::sans_io::exchange::{ExchangeEvent, ExchangeEventKind, Progress};
 use crate::sans_io::rate_limit::parse_retry_after;
 use crate::sans_io::request::Request;
@@ -46,7 +46,6 @@ pub struct RelayExchange {
     /// Whether the request only prepares a later operation.
     is_preparatory: bool,
     reply_slot: Option<ReplySlot>,
-    _upload_guard: Option<UploadGuard>,
 }
 
 /// Receives the result of a query instead of its event, since no planner may exist yet.
@@ -54,7 +53,7 @@ pub(super) type ReplySlot = Arc<Mutex<Option<QueryResult>>>;
 
 enum Purpose {
     Download(Download),
-    Query { attempt_id: u64, members: OperatorSet, answer_bytes: usize, trust_revision: u32 },
+    Query { attempt_id: u64, members: OperatorSet, answer_bytes: usize, trust_revision: u32, end_offset: u64 },
 }
 
 /// A reply that the session has processed.
@@ -118,17 +117,16 @@ impl RelayExchange {
         now: Duration,
     ) -> Self {
         let (members, answer_bytes) = (query.members.iter().map(|&(id, _)| id).collect(), query.answer_bytes as usize);
+        let (body, mut state) = (encode(query), session.lock());
+        let end_offset = state.get_relays().uplink.record_query(body.len() as u64, now);
         let request = RelayRequest {
-            base_url: session.lock().get_relays().relays[relay_index].url.clone(),
+            base_url: state.get_relays().relays[relay_index].url.clone(),
             path: RELAYED_QUERY_PATH.into(),
             max_reply_bytes: answer_bytes + MAX_VIEW_BYTES,
-            body: Some(encode(query).into()),
+            body: Some(body.into()),
         };
-        let purpose = Purpose::Query { attempt_id, members, answer_bytes, trust_revision };
-        let exchange = Self::new(request, session, relay_index, purpose, timeout, now);
-        let guard =
-            session.lock().get_relays().relays[relay_index].pending_uploads.add_upload(exchange.status.upload_bytes);
-        Self { _upload_guard: Some(guard), ..exchange }
+        let purpose = Purpose::Query { attempt_id, members, answer_bytes, trust_revision, end_offset };
+        Self::new(request, session, relay_index, purpose, timeout, now)
     }
 
     fn new(
@@ -151,7 +149,6 @@ impl RelayExchange {
             is_cancelled: false,
             is_preparatory: false,
             reply_slot: None,
-            _upload_guard: None,
         }
     }
 
@@ -190,6 +187,12 @@ impl RelayExchange {
         if self.progress[1].record_bytes(byte_count, now) {
             relay.progress_at = now;
         }
+    }
+
+    /// Records that the TCP handshake of this request's connection has taken `duration`. A driver that never reports one makes a
+    /// new client wait longer for silent relays, since its link may be slow.
+    pub fn record_handshake(&self, duration: Duration) {
+        self.session.lock().get_relays().handshake_duration = Some(duration);
     }
 
     /// Records a reply with status 429 and its `Retry-After` header. Call it before [`Self::finish`].
@@ -235,8 +238,9 @@ impl RelayExchange {
             Purpose::Download(download) => {
                 (body.is_some_and(|body| self.process_download(relays, download, body, now)), RelayEvent::Stored)
             }
-            Purpose::Query { attempt_id, members, answer_bytes, .. } => {
+            Purpose::Query { attempt_id, members, answer_bytes, end_offset, .. } => {
                 let result = body.and_then(|body| self.process_query_reply(relays, &body, members, answer_bytes, now));
+                relays.uplink.record_end(end_offset, now);
                 let is_valid = result.is_some();
                 let result =
                     result.unwrap_or(if self.is_rate_limited { QueryResult::Overloaded } else { QueryResult::NoReply });
@@ -278,7 +282,7 @@ impl RelayExchange {
             Download::Part(hash) => relays.insert_part(body) == hash,
             Download::View(_) => decode(&body).is_ok_and(|reply| {
                 relays.insert_view(self.relay_index, reply, self.status.sent_at, now);
-                relays.record_reply(self.relay_index, true, self.status.sent_at, now);
+                relays.record_reply(self.relay_index, 0, self.status.sent_at, now);
                 true
             }),
         }
@@ -298,7 +302,7 @@ impl RelayExchange {
             // The relay has attached its view at the end of the request, so it is newer than any that was requested before now.
             relays.insert_view(self.relay_index, decode(view).ok()?, now, now);
         }
-        relays.record_reply(self.relay_index, false, self.status.sent_at, now);
+        relays.record_reply(self.relay_index, self.status.upload_bytes, self.status.sent_at, now);
         match outcome {
             RelayedOutcome::Answer { nonces, sum } => (nonces.len() == members.len() && sum.len() == answer_bytes)
                 .then(|| QueryResult::Answer { nonces, sum: body.slice_ref(sum) }),

@@ -72,12 +72,16 @@ pub(in crate::sans_io) struct RelayedFetch {
     round_started_at: Option<Duration>,
     /// When the next poll is due at the latest.
     wake_time: Option<Duration>,
+    /// The time of the latest poll, if that has kept a query out of the full uplink.
+    queued_at: Option<Duration>,
 }
 
 /// The state that applies only to the relay in use.
 #[derive(Default)]
 struct RelayProgress {
     retries: Retries,
+    /// Like `started_at`, but never postponed.
+    selected_at: Duration,
     /// When the operation began to wait for the current rows from this relay.
     started_at: Duration,
     /// A view that arrived earlier is too old. `None` until the current round first needs a view.
@@ -138,6 +142,7 @@ impl RelayedFetch {
             is_prepared: false,
             round_started_at: None,
             wake_time: None,
+            queued_at: None,
         })
     }
 
@@ -167,7 +172,7 @@ impl RelayedFetch {
     /// `lookups` are those of the current round, which all await a row of one matrix at one version.
     pub fn poll(&mut self, lookups: &mut [&mut Lookup], now: Duration) -> RelayedStep {
         let own_delay = now.saturating_sub(self.wake_time.replace(now).unwrap_or(now));
-        self.postpone_timers(own_delay);
+        self.postpone_timers(own_delay, now);
         let (requirements, session) = (lookups[0].describe_requirements(now), self.session.clone());
         let elapsed_time = now.saturating_sub(*self.round_started_at.get_or_insert(now));
         let must_go_direct = session.lock().get_relays().allows_direct_path
@@ -197,9 +202,13 @@ impl RelayedFetch {
         RelayedStep::Changed
     }
 
-    /// Time in which the client was suspended, lacked CPU time or did other work is no relay's fault.
-    fn postpone_timers(&mut self, poll_delay: Duration) {
-        let delay = if poll_delay > MAX_ORDINARY_POLL_DELAY { poll_delay } else { Duration::ZERO };
+    /// Time in which the client was suspended, lacked CPU time, did other work or waited for its own uplink is no relay's fault.
+    fn postpone_timers(&mut self, poll_delay: Duration, now: Duration) {
+        let delay = match self.queued_at.take() {
+            Some(time) => now.saturating_sub(time),
+            None if poll_delay > MAX_ORDINARY_POLL_DELAY => poll_delay,
+            None => Duration::ZERO,
+        };
         let RelayProgress { started_at, unusable_view, wait, .. } = &mut self.progress;
         *started_at += delay;
         self.round_started_at.iter_mut().for_each(|time| *time += delay);

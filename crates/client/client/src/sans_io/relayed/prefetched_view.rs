@@ -15,7 +15,7 @@ impl Session {
         self.update_relay(relay_url, |relays, index| {
             let Ok(reply) = decode(body) else { return };
             relays.insert_view(index, reply, now, now);
-            relays.record_reply(index, true, now.saturating_sub(latency), now);
+            relays.record_reply(index, 0, now.saturating_sub(latency), now);
             relays.current_index = Some(index);
         });
     }

@@ -13,7 +13,8 @@ use tpir_table::{Hash, MatrixId};
 
 use super::keys::KeyCache;
 use super::offer::Offer;
-use super::request_status::{RequestStatus, UploadCounter};
+use super::request_status::RequestStatus;
+use super::uplink::Uplink;
 
 /// The least time between two probes of a relay that does not reply.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,8 +48,9 @@ pub(in crate::sans_io) struct Relays {
     outage_recorded_at: Duration,
     /// An estimate for the client's own link, which includes the transfer of a view.
     round_trip: Option<Duration>,
-    /// The lowest such estimate, which load on the client or the relay does not raise.
-    min_round_trip: Option<Duration>,
+    /// The duration of the latest TCP handshake that the driver has reported. A paused relay's host still completes it.
+    pub(super) handshake_duration: Option<Duration>,
+    pub(super) uplink: Uplink,
     /// The most recently used comes first.
     parts: VecDeque<(Hash, Bytes)>,
 }
@@ -64,11 +66,12 @@ pub(super) struct Relay {
     pub progress_at: Duration,
     /// Like `progress_at`, but a handshake's few bytes suffice.
     pub connection_active_at: Duration,
-    pub pending_uploads: UploadCounter,
     /// When a view or the reply to a query last arrived. A part may come from the driver's cache.
     pub replied_at: Duration,
     /// When the latest request with such a reply was sent.
     pub answered_request_sent_at: Duration,
+    /// The same for queries alone. Earlier ones have left the uplink.
+    pub answered_query_sent_at: Duration,
     /// Whether the next view must include its parts, because the relay has lacked one.
     pub needs_complete_view: bool,
     /// The time that the relay's latest refusal has stated.
@@ -158,7 +161,8 @@ impl Relays {
             outage_checked_at: None,
             outage_recorded_at: Duration::ZERO,
             round_trip: None,
-            min_round_trip: None,
+            handshake_duration: None,
+            uplink: Uplink::default(),
             parts: VecDeque::new(),
         }
     }
@@ -218,24 +222,24 @@ impl Relays {
     }
 
     /// Records the relay's well-formed reply to a request for a view, or to a query, that was sent at `sent_at`.
-    pub(super) fn record_reply(&mut self, relay_index: usize, is_view: bool, sent_at: Duration, now: Duration) {
+    /// Only a query has `upload_bytes`.
+    pub(super) fn record_reply(&mut self, relay_index: usize, upload_bytes: usize, sent_at: Duration, now: Duration) {
+        let is_view = upload_bytes == 0;
         let (relay, latency) = (&mut self.relays[relay_index], now.saturating_sub(sent_at));
         (relay.replied_at, relay.answered_request_sent_at) = (now, relay.answered_request_sent_at.max(sent_at));
+        if !is_view {
+            relay.answered_query_sent_at = relay.answered_query_sent_at.max(sent_at);
+        }
         // A query also waits for the operators, so it can only correct the estimate after a late view.
         let limit = self.round_trip.filter(|_| !is_view).unwrap_or(MAX_ROUND_TRIP);
         self.round_trip = Some(latency.min(limit));
-        self.min_round_trip = Some(latency.min(self.min_round_trip.unwrap_or(MAX_ROUND_TRIP)));
+        self.uplink.record_reply(upload_bytes as u64, sent_at, now);
         self.outage_checked_at.take_if(|_| is_view);
     }
 
-    /// Returns zero before the first reply.
-    pub(super) fn get_round_trip(&self) -> Duration {
-        self.round_trip.unwrap_or_default()
-    }
-
-    /// Returns zero before the first reply.
-    pub(super) fn get_min_round_trip(&self) -> Duration {
-        self.min_round_trip.unwrap_or_default()
+    /// Returns `None` before the first reply.
+    pub(super) fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip
     }
 
     pub(super) fn record_verified_row(&mut self, relay_index: usize, now: Duration) {

@@ -1,7 +1,6 @@
 //! The state of a request to a relay, which its exchange shares with the operations that wait for it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -44,32 +43,5 @@ impl RequestStatus {
 
     pub fn record_progress(&self, outcome: RequestOutcome, now: Duration) {
         *self.state.lock() = (now, outcome);
-    }
-}
-
-/// The total size of the bodies of a relay's outstanding requests.
-#[derive(Default)]
-pub(super) struct UploadCounter(Arc<AtomicUsize>);
-
-/// Keeps `byte_count` in an [`UploadCounter`] until it is dropped, since a driver may drop an exchange without finishing it.
-pub(super) struct UploadGuard {
-    total_bytes: Arc<AtomicUsize>,
-    byte_count: usize,
-}
-
-impl UploadCounter {
-    pub fn add_upload(&self, byte_count: usize) -> UploadGuard {
-        self.0.fetch_add(byte_count, Ordering::Relaxed);
-        UploadGuard { total_bytes: self.0.clone(), byte_count }
-    }
-
-    pub fn get_byte_count(&self) -> usize {
-        self.0.load(Ordering::Relaxed)
-    }
-}
-
-impl Drop for UploadGuard {
-    fn drop(&mut self) {
-        self.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }

@@ -19,6 +19,7 @@ use tpir_table::MatrixId;
 use tpir_table::synthetic::generate_key;
 
 use super::model::{Model, RelayedRequest, UNIX_ORIGIN};
+use super::uplink::SharedUplink;
 use crate::driver::{Response, START_TIME, SentRequest};
 use crate::table::get_expected_record;
 
@@ -50,6 +51,10 @@ pub struct TestClient<'a> {
     pub cancels_relay_requests: bool,
     /// If present, the driver reports the bytes of a handshake this long before each reply of a relay.
     pub handshake_lead_time: Option<Duration>,
+    /// If present, the driver reports this duration of a TCP handshake with each request to a relay.
+    pub tcp_handshake_duration: Option<Duration>,
+    /// If present, it delays the requests of [`Self::run_concurrent_lookups`] to relays.
+    pub uplink: Option<SharedUplink<(usize, RelayExchange, Response)>>,
     wall_clock: Arc<Mutex<Duration>>,
     /// Each exchange is with the index of the concurrent lookup that has started it.
     replies: VecDeque<(Duration, (usize, AnyExchange), Response)>,
@@ -116,6 +121,8 @@ impl<'a> TestClient<'a> {
             suspension: Range::default(),
             cancels_relay_requests: false,
             handshake_lead_time: None,
+            tcp_handshake_duration: (policy != EndpointPolicy::Browser).then_some(Duration::from_millis(1)),
+            uplink: None,
             replies: VecDeque::new(),
             lookup_index: 0,
         }
@@ -139,6 +146,7 @@ impl<'a> TestClient<'a> {
         while let Some((wake_time, mut index)) =
             wake_times.iter().zip(0..).filter_map(|(time, index)| Some(((*time)?, index))).min()
         {
+            self.deliver_uploads(wake_time);
             let mut event = None;
             match self.replies.pop_front_if(|(time, ..)| *time <= wake_time) {
                 Some((time, exchange, response)) => {
@@ -321,8 +329,27 @@ impl<'a> TestClient<'a> {
         let sent = RelayedRequest { time: self.now, url, path, body };
         let response = (self.respond)(&sent);
         assert!(response.body.as_ref().is_none_or(|body| body.len() <= request.max_reply_bytes));
+        self.tcp_handshake_duration.into_iter().for_each(|duration| exchange.record_handshake(duration));
+        if let Some(uplink) = &mut self.uplink {
+            let body_bytes = sent.body.as_ref().map_or(0, Bytes::len);
+            uplink.add_request(&sent.url, body_bytes, (self.lookup_index, exchange, response), self.now);
+        } else {
+            self.schedule_reply(exchange.get_deadline(), AnyExchange::Relay(exchange), response);
+        }
         self.relay_requests.push(sent);
-        self.schedule_reply(exchange.get_deadline(), AnyExchange::Relay(exchange), response);
+    }
+
+    /// Schedules the replies to the requests that leave the uplink before `wake_time` and before the next reply.
+    fn deliver_uploads(&mut self, wake_time: Duration) {
+        loop {
+            let end_time = self.replies.front().map_or(wake_time, |(time, ..)| wake_time.min(*time));
+            let Some((time, request)) = self.uplink.as_mut().and_then(|uplink| uplink.pop_request(end_time)) else {
+                return;
+            };
+            let (lookup_index, exchange, response) = request;
+            (self.now, self.lookup_index) = (self.now.max(time), lookup_index);
+            self.schedule_reply(exchange.get_deadline(), AnyExchange::Relay(exchange), response);
+        }
     }
 
     fn schedule_reply(&mut self, deadline: Duration, exchange: AnyExchange, response: Response) {

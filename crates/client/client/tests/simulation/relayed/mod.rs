@@ -2,6 +2,7 @@
 
 mod driver;
 mod model;
+mod uplink;
 
 mod capacity;
 mod early_masks;

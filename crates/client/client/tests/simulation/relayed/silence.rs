@@ -4,11 +4,13 @@ use std::cell::Cell;
 use std::collections::HashSet;
 use std::time::Duration;
 
+use tpir_client::EndpointPolicy;
 use tpir_table::MatrixId;
 use tpir_table::synthetic::generate_key;
 
 use super::driver::TestClient;
 use super::model::{Model, get_relay_index};
+use super::uplink::SharedUplink;
 use crate::driver::{Response, START_TIME};
 use crate::table::{Table, format_title};
 
@@ -172,60 +174,119 @@ fn queries_that_are_lost_twice_behind_a_balancer_still_take_five_seconds() {
     assert!(results.into_iter().map(Result::unwrap).max().unwrap() > SECOND * 5);
 }
 
-/// Returns whether a new reader goes direct if the first two relays that it asks are paused. A reply on a new connection takes
-/// three round trips of 0.6 s.
-fn is_distant_reader_direct(handshake_lead_time: Option<Duration>) -> bool {
-    let mut paused_indices = HashSet::new();
-    let mut client = TestClient::with_relays(&Model::new(), (3, true), |request, response| {
+/// Returns a new reader for which the first two relays that it asks are paused. `delays` are those of the third relay's
+/// first reply and of its later ones.
+fn create_distant_reader(policy: EndpointPolicy, delays: (Duration, Duration)) -> TestClient<'static> {
+    let (mut model, mut paused_indices, mut first_reply_time) = (Model::new(), HashSet::new(), None);
+    TestClient::from_config(&model.clone(), &model.create_config_with_relays(3, true), policy, move |request| {
         if paused_indices.len() < 2 {
             paused_indices.insert(get_relay_index(request));
         }
         let is_paused = paused_indices.contains(&get_relay_index(request));
-        if is_paused { Response::SILENCE } else { response.with_delay(PHONE_LATENCY * 3) }
-    });
-    client.handshake_lead_time = handshake_lead_time;
-    client.run_lookup(&generate_key(1)).unwrap();
-    !client.direct_requests.is_empty()
+        if is_paused {
+            return Response::SILENCE;
+        }
+        let opened_at = *first_reply_time.get_or_insert(request.time + delays.0);
+        model.handle_request(request).with_delay(delays.1.max(opened_at.saturating_sub(request.time)))
+    })
 }
 
+/// A proxy on the reader's side of the link completes each TCP handshake at once.
 #[test]
 fn a_probed_relay_has_not_failed_during_its_handshake() {
-    assert!(!is_distant_reader_direct(Some(PHONE_LATENCY)));
+    let mut client = create_distant_reader(EndpointPolicy::Sticky, (PHONE_LATENCY * 3, PHONE_LATENCY * 3));
+    client.handshake_lead_time = Some(PHONE_LATENCY);
+    client.run_lookup(&generate_key(1)).unwrap();
+    assert!(client.direct_requests.is_empty());
 }
 
-/// Asserts a known issue: only the native driver reports the bytes of a handshake.
 #[test]
-fn a_distant_reader_that_observes_no_handshake_still_skips_the_third_relay() {
-    assert!(is_distant_reader_direct(None));
+fn a_new_reader_on_a_slow_link_waits_for_the_third_relay() {
+    for round_trip in [100, 300, 500, 700, 950].map(Duration::from_millis) {
+        // A browser observes no handshake, and a relay whose host is down completes none.
+        for (policy, round_trip_count, observes_handshake) in
+            [(EndpointPolicy::Browser, 5, false), (EndpointPolicy::Sticky, 4, true), (EndpointPolicy::Sticky, 3, false)]
+        {
+            let mut client = create_distant_reader(policy, (round_trip * round_trip_count, round_trip));
+            client.tcp_handshake_duration = observes_handshake.then_some(round_trip);
+            client.run_lookup(&generate_key(1)).unwrap();
+            assert!(client.direct_requests.is_empty(), "{policy:?}, {round_trip:?}, {observes_handshake}");
+        }
+    }
 }
 
-/// Returns the numbers of relayed queries and of direct requests for 100 lookups. All queries share the uplink for `upload_time`,
-/// and a probe of their relay is queued behind them.
-fn count_requests_behind_uploads(upload_time: Duration) -> (usize, usize) {
-    let start_time = START_TIME + SECOND;
-    let mut busy_index = None;
-    let mut client = TestClient::with_relays(&Model::new(), (2, true), |request, response| {
-        let is_queued = *busy_index.get_or_insert(get_relay_index(request)) == get_relay_index(request)
-            && request.time >= start_time;
-        let queue_time =
-            if is_queued { (start_time + upload_time).saturating_sub(request.time) } else { Duration::ZERO };
-        response.with_delay(SECOND / 10 + queue_time)
+/// Asserts a known issue: such a reader cannot tell silent relays from a slow link.
+#[test]
+fn a_new_reader_that_observes_no_handshake_waits_longer_for_silent_relays() {
+    let model = Model::new();
+    for (policy, seconds) in [(EndpointPolicy::Browser, 8), (EndpointPolicy::Sticky, 4)] {
+        let config = model.create_config_with_relays(3, true);
+        let mut client = TestClient::from_config(&model, &config, policy, |_| Response::SILENCE);
+        client.tcp_handshake_duration = None;
+        assert_eq!(client.run_lookup(&generate_key(1)).unwrap().1.as_secs(), seconds, "{policy:?}");
+    }
+}
+
+/// Returns a client with two healthy relays, and the size of its queries.
+fn create_connected_client(round_trip: Duration) -> (TestClient<'static>, usize) {
+    let [mut client, mut sampled_client] = [(); 2].map(|()| {
+        TestClient::with_relays(&Model::new(), (2, true), move |_, response| response.with_delay(round_trip))
     });
+    sampled_client.run_lookup(&generate_key(0)).unwrap();
     client.load_metadata(MatrixId::Records);
-    client.now = start_time;
-    assert!(client.run_concurrent_lookups(100, Duration::ZERO).iter().all(Result::is_ok));
-    (client.list_queries().len(), client.direct_requests.len())
+    (client, sampled_client.relay_requests.iter().find_map(|request| request.body.as_ref()).unwrap().len())
 }
 
 #[test]
 fn concurrent_uploads_on_a_slow_link_cause_no_second_query() {
-    assert_eq!(count_requests_behind_uploads(SECOND * 2), (100, 0));
+    const LOOKUP_COUNT: u32 = 100;
+    // The last uploads take longer than the timeout of 30 s.
+    let cases = [(100, 2, 0), (100, 8, 0), (20, 8, 20), (100, 25, 20), (600, 25, 0), (100, 45, 0)];
+    for (round_trip_ms, upload_seconds, interval_ms) in cases {
+        let interval = Duration::from_millis(interval_ms);
+        let (mut client, query_bytes) = create_connected_client(Duration::from_millis(round_trip_ms));
+        let bytes_per_second = query_bytes as f64 * f64::from(LOOKUP_COUNT) / f64::from(upload_seconds);
+        client.uplink = Some(SharedUplink::new(bytes_per_second));
+        let answer_count = client.run_concurrent_lookups(LOOKUP_COUNT, interval).iter().flatten().count();
+        let counts = (answer_count, client.list_queries().len(), client.direct_requests.len());
+        let is_expected = if upload_seconds < 30 { counts == (100, 100, 0) } else { counts.0 > 40 && counts.2 == 0 };
+        assert!(is_expected, "{round_trip_ms} ms, {upload_seconds} s, {interval:?}: {counts:?}");
+    }
 }
 
-/// Asserts a known issue: an upload shows no progress, so its allowance is bounded.
 #[test]
-fn concurrent_uploads_of_eight_seconds_are_still_repeated() {
-    assert!(count_requests_behind_uploads(SECOND * 8).0 > 100);
+fn the_rate_of_a_former_link_causes_no_second_query() {
+    let (mut client, query_bytes) = create_connected_client(SECOND / 10);
+    client.run_concurrent_lookups(50, Duration::ZERO);
+    (client.now, client.uplink) = (client.now + SECOND * 11, Some(SharedUplink::new(query_bytes as f64 * 4.0)));
+    assert!(client.run_concurrent_lookups(50, Duration::ZERO).iter().all(Result::is_ok));
+    assert_eq!((client.list_queries().len(), client.direct_requests.len()), (100, 0));
+}
+
+#[test]
+fn a_burst_on_a_fast_distant_link_needs_few_round_trips() {
+    let round_trip = SECOND / 10;
+    let results = create_connected_client(round_trip).0.run_concurrent_lookups(200, Duration::ZERO);
+    let latency = results.into_iter().map(Result::unwrap).max().unwrap();
+    assert!(latency < round_trip * 4, "{latency:?}");
+}
+
+#[test]
+fn lookups_that_wait_for_the_uplink_leave_paused_relays_with_the_others() {
+    let pause_time = START_TIME + SECOND;
+    for (paused_count, max_latency) in [(1, SECOND * 5), (2, SECOND * 7)] {
+        let mut first_index = None;
+        let mut client = TestClient::with_relays(&Model::new(), (2, true), |request, response| {
+            let is_first = *first_index.get_or_insert(get_relay_index(request)) == get_relay_index(request);
+            let is_paused = request.time >= pause_time && (is_first || paused_count == 2);
+            if is_paused { Response::SILENCE } else { response.with_delay(SECOND / 10) }
+        });
+        client.load_metadata(MatrixId::Records);
+        client.now = pause_time;
+        let latency = client.run_concurrent_lookups(100, Duration::ZERO).into_iter().map(Result::unwrap).max().unwrap();
+        assert!(latency < max_latency, "{paused_count} paused: {latency:?}");
+        assert_eq!(client.direct_requests.is_empty(), paused_count == 1);
+    }
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl RelayedFetch {
 
     pub(super) fn use_relay(&mut self, relay_index: usize, now: Duration) {
         if self.relay_index.replace(relay_index) != Some(relay_index) {
-            self.progress = RelayProgress { started_at: now, ..RelayProgress::default() };
+            self.progress = RelayProgress { selected_at: now, started_at: now, ..RelayProgress::default() };
             self.records[relay_index].probe = None;
         }
     }
@@ -222,12 +222,12 @@ impl RelayedFetch {
     pub(super) fn record_verified_row(&mut self, relays: &mut Relays, relay_index: usize, now: Duration) {
         relays.record_verified_row(relay_index, now);
         self.records[relay_index] = RelayRecord::default();
-        self.progress = RelayProgress { started_at: now, ..RelayProgress::default() };
+        self.progress = RelayProgress { selected_at: now, started_at: now, ..RelayProgress::default() };
     }
 }
 
 /// Returns the part of `timeout` that a relay gets after another has used all of its own.
-fn compute_min_relay_time(timeout: Duration) -> Duration {
+pub(super) fn compute_min_relay_time(timeout: Duration) -> Duration {
     timeout / 6
 }
 

@@ -8,6 +8,7 @@ use tpir_pir::OperatorSet;
 use tpir_protocol::relay::View;
 use tpir_table::MatrixId;
 
+use super::failover::compute_min_relay_time;
 use super::silence::MIN_REQUEST_TIMEOUT;
 use super::{Interruption, RelayProgress, RelayedFetch};
 use crate::RefusalReason;
@@ -32,6 +33,9 @@ const MIN_VIEW_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_VIEW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that keeps making lookups has the view included in a reply this often.
 const VIEW_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// No query is sent while earlier ones may occupy the uplink for longer. An interleaved upload takes up to twice as long, which
+/// must stay below a request's idle timeout.
+const MAX_UPLINK_QUEUE_TIME: Duration = Duration::from_secs(3);
 
 enum Preparation {
     Attempt(Box<AttemptPlan>),
@@ -54,6 +58,7 @@ impl RelayedFetch {
         let mut state = session.lock();
         let relay_index = self.select_relay(state.get_relays(), requirements, now)?;
         self.check_downloads()?;
+        self.await_uplink(state.get_relays(), relay_index, requirements, now)?;
         let mut progress = mem::take(&mut self.progress);
         let preparation = self.prepare_attempt(&mut state, relay_index, &mut progress, requirements, now);
         self.progress = progress;
@@ -86,6 +91,27 @@ impl RelayedFetch {
             }
         }
         Ok(())
+    }
+
+    /// Keeps a burst of queries in the client, where no timer runs, instead of in its uplink, where they would look like silence.
+    fn await_uplink(
+        &mut self,
+        relays: &Relays,
+        relay_index: usize,
+        requirements: &RowRequirements,
+        now: Duration,
+    ) -> Result<(), Interruption> {
+        let max_queue_time = MAX_UPLINK_QUEUE_TIME.min(compute_min_relay_time(requirements.timeout));
+        // An operation that has moved would wait for its own abandoned query.
+        if relays.uplink.get_idle_time() <= now + max_queue_time || self.move_count > 0 {
+            return Ok(());
+        }
+        self.queued_at = Some(now);
+        if relays.relays[relay_index].has_failed_since(self.progress.selected_at) {
+            self.relay_index = None;
+        }
+        // The reply to another operation's query causes no event for this one.
+        Err(Interruption::WaitUntil(requirements.recheck_time))
     }
 
     fn prepare_attempt(

@@ -12,6 +12,7 @@ use super::{Interruption, RelayedFetch};
 use crate::sans_io::lookup::RowRequirements;
 use crate::sans_io::relayed::relays::{Download, FailureCause, PROBE_INTERVAL, Relay, Relays};
 use crate::sans_io::relayed::request_status::{RequestOutcome, RequestStatus};
+use crate::sans_io::relayed::uplink::Uplink;
 
 /// The relay is probed after [`PROBE_ROUND_TRIP_COUNT`] round trips within these limits, and another after twice as long.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(150);
@@ -23,8 +24,10 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 20;
 /// An upload shows no progress. It is given one round trip, or [`MIN_PROBE_DELAY`] if that is less, for each so many bytes.
 const UPLOAD_BYTES_PER_ROUND_TRIP: usize = 8 << 10;
-/// Bounds what the uploads of other operations add to the cost of a paused relay.
-const MAX_CONCURRENT_UPLOAD_TIME: Duration = Duration::from_secs(5);
+/// Replaces [`MIN_SILENCE_TIMEOUT`] while nothing has shown the link to be fast. The last relay to be probed then gets 3 s.
+const UNKNOWN_LINK_TIMEOUT: Duration = Duration::from_millis(4500);
+/// The same in a browser, which observes no handshake, so that its first sign of a relay takes four round trips.
+const UNKNOWN_BROWSER_LINK_TIMEOUT: Duration = Duration::from_secs(8);
 /// A request to a relay that answers later ones is lost after this long, unless the view reports slow operators.
 pub(super) const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -39,8 +42,8 @@ pub(super) struct Wait {
     /// The longest delay of a poll.
     max_poll_delay: Duration,
     own_upload_ends_at: Duration,
-    /// The most bytes that other operations had outstanding at the relay, until [`MAX_PROBE_DELAY`] after `sent_at`.
-    concurrent_upload_bytes: usize,
+    /// Until when other operations' queries may share the uplink with the requests.
+    shared_upload_ends_at: Duration,
 }
 
 impl Wait {
@@ -67,18 +70,23 @@ impl RelayedFetch {
         now: Duration,
     ) -> Interruption {
         let relay_index = self.relay_index.expect("requests are awaited only at a selected relay");
-        let (round_trip, relay) = (relays.get_round_trip(), &relays.relays[relay_index]);
-        let wait = self.update_wait(relay, requests, round_trip, now);
+        let (round_trip, relay) = (relays.get_round_trip().unwrap_or_default(), &relays.relays[relay_index]);
+        let wait = self.update_wait(relay, &relays.uplink, requests, round_trip, now);
         let (sent_at, max_poll_delay) = (wait.sent_at, wait.max_poll_delay);
         // Concurrent uploads share the link, and a probe of this relay is queued behind them, unlike that of another.
         let is_found_silent = relay.is_found_silent_since(sent_at);
-        let shared_bytes = if is_found_silent { 0 } else { wait.concurrent_upload_bytes };
-        let shared_time = estimate_upload_time(shared_bytes, relays.get_min_round_trip());
-        let uploaded_at = wait.own_upload_ends_at + shared_time.min(MAX_CONCURRENT_UPLOAD_TIME);
+        let shared_time =
+            if is_found_silent { Duration::ZERO } else { wait.shared_upload_ends_at.saturating_sub(sent_at) };
+        let uploaded_at = wait.own_upload_ends_at + shared_time;
         let (silent_since, stalled_since) = (wait.silent_since.max(uploaded_at), wait.stalled_since.max(uploaded_at));
         let load = relay.view.as_ref().map_or(OperatorLoad::Light, |received| received.view.operator_load);
-        let link_timeout = RELAYED_QUERY_TIMEOUT.min(round_trip * TIMEOUT_ROUND_TRIP_COUNT);
-        let silence_timeout = MIN_SILENCE_TIMEOUT.max(link_timeout);
+        let link_timeout = compute_link_timeout(round_trip);
+        let probe_all_delay = MIN_SILENCE_TIMEOUT.max(link_timeout) / 2;
+        let silence_timeout = match relays.get_round_trip().or(relays.handshake_duration) {
+            Some(round_trip) => MIN_SILENCE_TIMEOUT.max(compute_link_timeout(round_trip)),
+            None if relays.has_http_cache => UNKNOWN_BROWSER_LINK_TIMEOUT,
+            None => UNKNOWN_LINK_TIMEOUT,
+        };
         // A relay that has shown signs of life during this wait, or that reports load, gets fewer probes.
         let probe_delay = if relay.progress_at > sent_at || load != OperatorLoad::Light {
             PROBE_INTERVAL
@@ -88,9 +96,9 @@ impl RelayedFetch {
             (round_trip * PROBE_ROUND_TRIP_COUNT).clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY).max(round_trip)
         };
         // Each move costs the operators a query, so it doubles the delay of the next.
-        let hedge_delay = (probe_delay * (2 << self.move_count.min(u8::BITS))).min(silence_timeout / 2);
+        let hedge_delay = (probe_delay * (2 << self.move_count.min(u8::BITS))).min(probe_all_delay);
         let [probes_at, hedges_at, probes_all_at, fails_at] =
-            [probe_delay, hedge_delay, silence_timeout / 2, silence_timeout].map(|delay| silent_since + delay);
+            [probe_delay, hedge_delay, probe_all_delay, silence_timeout].map(|delay| silent_since + delay);
         let request_timeout = if load == OperatorLoad::Slow { RELAYED_QUERY_TIMEOUT } else { min_timeout };
         let lost_at = stalled_since + request_timeout.max(link_timeout);
         let is_overdue = now >= hedges_at || is_found_silent;
@@ -107,7 +115,7 @@ impl RelayedFetch {
             (0..self.records.len()).filter(|&index| index != relay_index && self.records[index].probe.is_some());
         let handshake_time =
             probed_indices.map(|index| relays.relays[index].connection_active_at).max().unwrap_or_default();
-        if now >= fails_at.max(handshake_time.min(fails_at) + silence_timeout / 2) {
+        if now >= fails_at.max(handshake_time.min(fails_at) + probe_all_delay) {
             for index in 0..self.records.len() {
                 if self.records[index].probe.take().is_some() {
                     self.record_relay_failure(relays, index, FailureCause::Silent, now);
@@ -132,7 +140,14 @@ impl RelayedFetch {
         )
     }
 
-    fn update_wait(&mut self, relay: &Relay, requests: &[RequestStatus], round_trip: Duration, now: Duration) -> &Wait {
+    fn update_wait(
+        &mut self,
+        relay: &Relay,
+        uplink: &Uplink,
+        requests: &[RequestStatus],
+        round_trip: Duration,
+        now: Duration,
+    ) -> &Wait {
         let sent_at = requests.iter().map(|request| request.sent_at).min().unwrap_or(now);
         self.progress.wait.take_if(|wait| wait.sent_at != sent_at);
         let wait = self.progress.wait.get_or_insert_with(|| {
@@ -143,13 +158,19 @@ impl RelayedFetch {
                 stalled_since: since,
                 max_poll_delay: Duration::ZERO,
                 own_upload_ends_at: since,
-                concurrent_upload_bytes: 0,
+                shared_upload_ends_at: now,
             }
         });
-        if now <= sent_at + MAX_PROBE_DELAY {
-            let byte_count = relay.pending_uploads.get_byte_count().saturating_sub(sum_upload_bytes(requests));
-            wait.concurrent_upload_bytes = wait.concurrent_upload_bytes.max(byte_count);
+        // Later queries also delay the requests. Those sent into a longer silence do not count, or it would never end.
+        let active_at = sent_at.max(relay.progress_at);
+        if now <= active_at + MAX_PROBE_DELAY && relay.answered_query_sent_at <= sent_at {
+            let own_time = uplink.compute_upload_duration(sum_upload_bytes(requests) as u64);
+            let queue_time = uplink.get_idle_time().saturating_sub(now + own_time);
+            // A queue is taken to be no older than it is long, so that a steady stream of queries adds nothing.
+            let ends_at = now.min(active_at + queue_time) + queue_time;
+            wait.shared_upload_ends_at = wait.shared_upload_ends_at.max(ends_at);
         }
+        wait.shared_upload_ends_at = wait.shared_upload_ends_at.min(uplink.get_idle_time());
         wait.silent_since = wait.silent_since.max(relay.progress_at);
         let stall_times = requests.iter().map(|request| relay.compute_stall_time(request));
         wait.stalled_since = stall_times.fold(wait.stalled_since, Duration::max);
@@ -231,6 +252,10 @@ impl RelayedFetch {
             record.probed_at = now;
         }
     }
+}
+
+fn compute_link_timeout(round_trip: Duration) -> Duration {
+    RELAYED_QUERY_TIMEOUT.min(round_trip * TIMEOUT_ROUND_TRIP_COUNT)
 }
 
 fn sum_upload_bytes(requests: &[RequestStatus]) -> usize {
