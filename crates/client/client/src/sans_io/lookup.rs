@@ -338,6 +338,7 @@ impl Lookup {
 
     /// Advances a lookup that is fetching its row from the operators.
     fn advance_direct_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
+        let mut shedding_deadline = None;
         if !matches!(phase, Phase::CollectingEvidence { .. }) {
             if let Some(next_phase) = self.verify_attempts(now)? {
                 return Ok((next_phase, None));
@@ -347,9 +348,16 @@ impl Lookup {
             if !matches!(phase, Phase::AwaitingAnswers { .. }) && !self.compute_rate_limit_delay(now).is_zero() {
                 return Err(RefusalReason::Overloaded);
             }
-            self.outbox.extend(self.session.lock().create_root_requests(&mut self.rng, now));
+            let mut session = self.session.lock();
+            // An attempt that is only late can still complete the lookup.
+            shedding_deadline = (self.retry_policy.update_shedding_deadline(&session.operators, now))
+                .filter(|_| !self.attempts.iter().any(|attempt| attempt.round.can_progress()));
+            if shedding_deadline.is_some_and(|time| now >= time) {
+                return Err(RefusalReason::Overloaded);
+            }
+            self.outbox.extend(session.create_root_requests(&mut self.rng, now));
         }
-        Ok(match phase {
+        let (phase, step) = match phase {
             Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
             Phase::BackingOff { needs_heads: true, .. } => {
                 self.needs_all_heads = true;
@@ -369,6 +377,10 @@ impl Lookup {
             | Phase::Refused(_) => {
                 unreachable!("the lookup has its row or is refused")
             }
+        };
+        Ok(match (step, shedding_deadline) {
+            (Some(Step::WaitUntil(time)), Some(deadline)) => (phase, Some(Step::WaitUntil(time.min(deadline)))),
+            (step, _) => (phase, step),
         })
     }
 

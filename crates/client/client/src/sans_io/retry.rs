@@ -24,6 +24,8 @@ const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;
 const MAX_DISCONNECTED_ROUND_COUNT: u32 = 4;
 /// Older advice sheds no lookup.
 const MAX_SHEDDING_ADVICE_AGE: Duration = Duration::from_secs(1);
+/// A lookup that three operators' advice has shed for this long waits for nothing else. Their replies may be queued for seconds.
+const MAX_SHEDDING_WAIT: Duration = Duration::from_millis(750);
 /// A browser cannot tell a server that sheds its connection from a dead one. While no operator replies, it tries at most
 /// this many further URLs of each.
 const MAX_BLIND_FAILOVER_COUNT: usize = 4;
@@ -70,6 +72,8 @@ pub(super) struct RetryPolicy {
     overloaded: OperatorSet,
     /// Operators that have advised against this lookup's priority, and are still overloaded.
     shedding: OperatorSet,
+    /// Since when three operators have advised against this lookup's priority without a break.
+    shed_since: Option<Duration>,
     /// The members of a quorum whose answers did not verify.
     pub(super) unverified: OperatorSet,
     has_version_refusal: bool,
@@ -84,6 +88,13 @@ impl RetryPolicy {
         // A `min_priority` of 1 only says that the operator is overloaded.
         let priority = rng.random::<u8>().max(1);
         Self { priority, sample_number: rng.random(), min_failure_time, started_at: now, ..Self::default() }
+    }
+
+    /// Returns when the lookup is refused in whatever phase it then waits, unless the advice changes.
+    pub(super) fn update_shedding_deadline(&mut self, operators: &Operators, now: Duration) -> Option<Duration> {
+        let is_shed = operators.list_shedding(self.priority, MAX_SHEDDING_ADVICE_AGE, now).len() > MAX_FAULT_COUNT;
+        self.shed_since = is_shed.then(|| self.shed_since.unwrap_or(now));
+        Some(self.shed_since? + MAX_SHEDDING_WAIT)
     }
 
     /// A lookup is shed, and sends nothing, if three operators shed it or are down. Two liars alone cannot shed it.

@@ -26,6 +26,7 @@ mod preparation;
 mod privacy;
 #[cfg(feature = "native")]
 mod progress;
+mod queued_replies;
 mod rate_limits;
 mod recovery;
 mod relayed;
