@@ -13,6 +13,7 @@ use super::operators::Operators;
 use super::request::RequestKind;
 use super::round::{Action, MAX_RESEND_COUNT, Round, RoundState};
 use super::secret_query::{SecretQuery, Sharing};
+use super::silent_round::SilenceCheck;
 
 /// Which query an attempt sends.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,6 +26,7 @@ pub(super) struct Attempt {
     pub(super) snapshot: Snapshot,
     pub(super) plan: Plan,
     pub(super) round: Round,
+    pub(super) silence_check: SilenceCheck,
     sharing: Sharing,
     rejected_quorums: Vec<Quorum>,
 }
@@ -42,7 +44,7 @@ impl Plan {
 impl Attempt {
     /// `round` has no members yet.
     pub(super) fn new(snapshot: Snapshot, plan: Plan, round: Round, sharing: Sharing) -> Self {
-        Self { snapshot, plan, round, sharing, rejected_quorums: Vec::new() }
+        Self { snapshot, plan, round, silence_check: SilenceCheck::default(), sharing, rejected_quorums: Vec::new() }
     }
 
     pub(super) fn version(&self) -> u64 {

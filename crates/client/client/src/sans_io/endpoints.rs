@@ -62,6 +62,10 @@ struct Entry {
     health_requested_at: Duration,
     /// The time of the first request since the last reply.
     waiting_since: Option<Duration>,
+    /// When a request last ended.
+    replied_at: Duration,
+    /// When a lookup last sent a head because of this endpoint's silence: to another endpoint, and to this one.
+    probed_at: [Duration; 2],
 }
 
 impl EndpointPool {
@@ -138,6 +142,20 @@ impl EndpointPool {
         self.find_index(address).is_some_and(|index| self.entries[index].awaits_first_reply())
     }
 
+    pub(super) fn has_replied_since(&self, address: &str, time: Duration) -> bool {
+        self.find_index(address).is_some_and(|index| self.entries[index].replied_at >= time)
+    }
+
+    /// Records a probe that the silence of `address` causes, at that endpoint if `is_own`. Returns `false` if one has been sent
+    /// after `since`.
+    pub(super) fn try_probe(&mut self, address: &str, is_own: bool, since: Duration, now: Duration) -> bool {
+        let Some(index) = self.find_index(address) else { return false };
+        let probed_at = &mut self.entries[index].probed_at[usize::from(is_own)];
+        let is_due = *probed_at <= since;
+        *probed_at = if is_due { now } else { *probed_at };
+        is_due
+    }
+
     pub(super) fn is_for_browser(&self) -> bool {
         self.policy == EndpointPolicy::Browser
     }
@@ -160,7 +178,7 @@ impl EndpointPool {
     pub(super) fn record_reply(&mut self, address: &str, health: Option<Health>, sent_at: Duration, now: Duration) {
         let Some(index) = self.find_index(address) else { return };
         let entry = &mut self.entries[index];
-        entry.waiting_since = None;
+        (entry.waiting_since, entry.replied_at) = (None, now);
         if let Some(health) = health.filter(|_| sent_at >= entry.health_requested_at) {
             (entry.health, entry.health_requested_at, entry.health_updated_at) = (health, sent_at, now);
         }
@@ -219,6 +237,8 @@ impl Entry {
             health_updated_at: Duration::ZERO,
             health_requested_at: Duration::ZERO,
             waiting_since: None,
+            replied_at: Duration::ZERO,
+            probed_at: Default::default(),
         }
     }
 

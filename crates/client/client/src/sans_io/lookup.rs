@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_pir::Quorum;
+use tpir_pir::{MAX_FAULT_COUNT, Quorum};
 use tpir_table::{MatrixId, VerifiedManifest};
 
 use self::holding::Hold;
@@ -354,6 +354,11 @@ impl Lookup {
                 .filter(|_| !self.attempts.iter().any(|attempt| attempt.round.can_progress()));
             if shedding_deadline.is_some_and(|time| now >= time) {
                 return Err(RefusalReason::Overloaded);
+            }
+            // While every lookup waits for metadata or in the backlog, nothing else would renew or withdraw the advice.
+            let has_own_advice = session.operators.list_advising_since(self.started_at).len() > MAX_FAULT_COUNT;
+            if shedding_deadline.is_some() && !has_own_advice {
+                self.outbox.extend(session.refresh_advice(self.started_at, &mut self.rng, now));
             }
             self.outbox.extend(session.create_root_requests(&mut self.rng, now));
         }

@@ -35,10 +35,12 @@ mod root_record;
 mod round;
 mod secret_query;
 mod session;
+mod silent_round;
 mod sorting;
 mod statuses;
 mod title_search;
 mod trust;
+mod uplink;
 mod version_choice;
 mod version_pin;
 

@@ -21,6 +21,12 @@ impl Session {
         let mut state = self.lock();
         let is_rate_limited = body.is_none() && state.operators.is_rate_limited(context.operator, now);
         state.operators.record_connection(context.operator, body.is_some() || is_rate_limited);
+        if !context.upload.is_empty() {
+            if body.is_some() {
+                state.uplink.record_reply(context.upload.end - context.upload.start, context.sent_at, now);
+            }
+            state.uplink.record_end(context.upload.end, now);
+        }
         let parsed = body.and_then(|body| state.process_body(&context, &body));
         let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
         let health = match (&reply, &status) {

@@ -1,5 +1,6 @@
 //! The values that pass between a lookup and its driver.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ pub struct RequestContext {
     pub(super) kind: RequestKind,
     /// The session's trust revision when `endpoint` was chosen.
     pub(super) trust_revision: u32,
+    /// The offsets of a query's body in the session's uplink. Empty for other requests.
+    pub(super) upload: Range<u64>,
 }
 
 /// A reply that the session has processed, for [`super::Lookup::handle_event`].

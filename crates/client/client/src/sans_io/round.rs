@@ -12,8 +12,8 @@ use super::request::{Event, MIN_IDLE_TIMEOUT, Reply, Request};
 /// Differences of latency below this are noise, from scheduling and from batched I/O.
 pub(super) const MIN_LATE_MARGIN: Duration = Duration::from_millis(10);
 /// No request is awaited for longer than this multiple of its expected latency, so a liar that keeps sending gains little.
-const STALL_LATENCY_FACTOR: u32 = 4;
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STALL_LATENCY_FACTOR: u32 = 4;
+pub(super) const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a version refusal, the outstanding replies may be those of the liars whose claims selected the version.
 const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(100);
 /// Further resends go only to endpoints that the round has not asked, at doubling intervals.

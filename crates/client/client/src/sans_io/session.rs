@@ -27,6 +27,7 @@ use super::request::{Request, RequestContext, RequestKind};
 use super::rival_chains::OperatorChains;
 use super::round::{Purpose, Round};
 use super::statuses::Statuses;
+use super::uplink::Uplink;
 
 /// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
 const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ pub(super) struct SessionState {
     pub(super) verified_quorum: Option<Quorum>,
     pub(super) backlog: Backlog,
     pub(super) evidence: Evidence,
+    /// Of the direct path.
+    pub(super) uplink: Uplink,
     /// `None` if every lookup is direct.
     pub(super) relays: Option<Relays>,
     advice_refreshed_at: Option<Duration>,
@@ -115,6 +118,7 @@ impl Session {
             verified_quorum: None,
             backlog: Backlog::default(),
             evidence: Evidence::default(),
+            uplink: Uplink::default(),
             relays,
             advice_refreshed_at: None,
             attempt_count: 0,
@@ -179,7 +183,15 @@ impl SessionState {
         let progress_time = self.operators.get_progress_time();
         let endpoint =
             self.operators.get_endpoints(operator).choose_endpoint(avoided_endpoints, now, progress_time, rng);
-        RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision: self.trust_revision }
+        RequestContext {
+            operator,
+            endpoint,
+            sent_at: now,
+            round_id,
+            kind,
+            trust_revision: self.trust_revision,
+            upload: 0..0,
+        }
     }
 
     pub(super) fn create_head_requests(
@@ -216,7 +228,7 @@ impl SessionState {
         contexts.map(|context| Request::new(context, body.clone())).collect()
     }
 
-    fn encode_head_request(&self, operator: OperatorId) -> Bytes {
+    pub(super) fn encode_head_request(&self, operator: OperatorId) -> Bytes {
         encode(&HeadRequest { root_serial: self.operator_chains.get_known_serial(operator, &self.verifier) }).into()
     }
 
@@ -233,7 +245,8 @@ impl SessionState {
         for operator in OperatorId::all() {
             for endpoint in self.operators.get_endpoints(operator).choose_probe_targets(progress_time) {
                 let (kind, trust_revision) = (RequestKind::Head, self.trust_revision);
-                let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision };
+                let context =
+                    RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision, upload: 0..0 };
                 requests.push(Request::new(context, self.encode_head_request(operator)));
             }
         }

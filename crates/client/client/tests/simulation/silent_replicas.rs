@@ -208,22 +208,90 @@ fn equal_delay_of_all_operators_causes_no_resend() {
     }
 }
 
-/// Asserts a known issue: such a round cannot be told from one that load delays.
+/// Once `START_TIME` is 1 s past, the first endpoint that each operator has been asked at is silent.
+fn create_simulation_with_silent_connections(seed: u64, policy: EndpointPolicy) -> Simulation<'static> {
+    let (silence_time, mut silent_endpoints) = (START_TIME + Duration::from_secs(1), HashMap::new());
+    let mut simulation = create_simulation(seed, 2, policy, move |request| {
+        let is_silent = request.time >= silence_time
+            && *silent_endpoints.entry(request.operator.index()).or_insert(request.endpoint.clone())
+                == request.endpoint;
+        if is_silent { Response::SILENCE } else { respond_honestly(request) }
+    });
+    assert!(simulation.run_lookup("key-1").result.is_ok());
+    simulation.now = silence_time;
+    simulation
+}
+
 #[test]
-fn connected_reader_still_waits_ten_seconds_if_all_of_its_queries_reach_silent_replicas() {
+fn connected_reader_leaves_silent_replicas_within_two_seconds_if_all_of_its_queries_reach_them() {
+    for ((seed, policy), lookup_count) in (0..24).zip(POLICIES.into_iter().cycle()).zip([1, 100].into_iter().cycle()) {
+        let mut simulation = create_simulation_with_silent_connections(seed, policy);
+        for completion in simulation.run_lookups(lookup_count, Duration::from_millis(20)) {
+            let is_quick = completion.result.is_ok() && completion.latency < Duration::from_secs(2);
+            assert!(is_quick, "{policy:?}, seed {seed}: {completion:?}");
+        }
+    }
+    assert_key_independence(|| create_simulation_with_silent_connections(1, EndpointPolicy::Sticky), Reader::Same, 3);
+}
+
+/// Returns the numbers of queries and heads of 15 lookups, after another has connected. `get_delay` gets each of
+/// their requests and the time since their start.
+fn count_delayed_requests(
+    seed: u64,
+    policy: EndpointPolicy,
+    get_delay: impl Fn(&SentRequest, Duration) -> Duration,
+) -> (usize, usize) {
+    let start_time = START_TIME + Duration::from_secs(1);
+    let mut simulation = create_simulation(seed, 3, policy, |request| {
+        let response = respond_honestly(request);
+        let delay = request.time.checked_sub(start_time).map_or(Duration::ZERO, |age| get_delay(request, age));
+        Response { delay: response.delay + delay, ..response }
+    });
+    assert!(simulation.run_lookup("key-1").result.is_ok());
+    simulation.requests.clear();
+    simulation.now = start_time;
+    assert!(simulation.run_lookups(15, Duration::from_millis(10)).iter().all(|completion| completion.result.is_ok()));
+    (simulation.count_requests(QUERY_PATH), simulation.count_requests(HEAD_PATH))
+}
+
+#[test]
+fn slow_scans_and_a_pause_of_all_replicas_cause_no_resend_and_few_heads() {
+    const DELAY: Duration = Duration::from_secs(3);
     for (seed, policy) in (0..12).zip(POLICIES.into_iter().cycle()) {
-        let (silence_time, mut silent_endpoints) = (START_TIME + Duration::from_secs(1), HashMap::new());
-        let mut simulation = create_simulation(seed, 2, policy, |request| {
-            let is_silent = request.time >= silence_time
-                && *silent_endpoints.entry(request.operator.index()).or_insert(request.endpoint.clone())
-                    == request.endpoint;
-            if is_silent { Response::SILENCE } else { respond_honestly(request) }
+        let slow_scans = count_delayed_requests(seed, policy, |request, _| DELAY * request.is_query().into());
+        // After the pause, the connections without queries reply first.
+        let pause = count_delayed_requests(seed, policy, |_, age| {
+            (DELAY + Duration::from_millis(if age < Duration::from_millis(1200) { 200 } else { 0 })).saturating_sub(age)
+        });
+        for (query_count, head_count) in [slow_scans, pause] {
+            assert!(query_count == 15 * 5 && head_count <= 2 * 21, "{policy:?}, {seed}: {slow_scans:?}, {pause:?}");
+        }
+    }
+}
+
+#[test]
+fn queries_that_wait_in_the_uplink_cause_no_resend() {
+    for seed in 0..4 {
+        let (start_time, mut used_endpoints) = (START_TIME + Duration::from_secs(1), HashSet::new());
+        let uploaded_at = Cell::new(Duration::ZERO);
+        let mut simulation = create_simulation(seed, 3, EndpointPolicy::Sticky, |request| {
+            used_endpoints.extend(request.is_query().then(|| request.endpoint.clone()));
+            let is_queued = request.time >= start_time && used_endpoints.contains(&request.endpoint);
+            let response = respond_honestly(request);
+            if is_queued {
+                response.with_delay(uploaded_at.get().saturating_sub(request.time) + QUERY_LATENCY)
+            } else {
+                response
+            }
         });
         assert!(simulation.run_lookup("key-1").result.is_ok());
-        simulation.now = silence_time;
-        let completion = simulation.run_lookup("key-1");
-        let is_slow = completion.result.is_ok() && completion.latency >= Duration::from_secs(10);
-        assert!(is_slow && !simulation.has_repeated_share(), "{policy:?}, seed {seed}: {completion:?}");
+        // That many lookups take 5 s at 100 kbit/s.
+        let query_bytes = simulation.requests.iter().find(|request| request.is_query()).unwrap().body.len();
+        let lookup_count = 5 * 12_500 / (5 * query_bytes);
+        uploaded_at.set(start_time + Duration::from_secs(4));
+        simulation.now = start_time;
+        simulation.run_lookups(lookup_count as u32, Duration::ZERO);
+        assert!(!simulation.requests.iter().any(SentRequest::is_resend), "seed {seed}, {lookup_count} lookups");
     }
 }
 

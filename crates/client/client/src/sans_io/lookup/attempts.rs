@@ -115,8 +115,10 @@ impl Lookup {
             let is_for_browser = session.operators.get_endpoints(member).is_for_browser();
             let avoided_endpoints = attempt.round.list_avoided_endpoints(member, is_for_browser);
             let (kind, body) = attempt.encode_request(member, self.retry_policy.priority);
-            let context =
+            let mut context =
                 session.create_context(member, avoided_endpoints, attempt.round.id(), kind, &mut self.rng, now);
+            let end_offset = session.uplink.record_query(body.len() as u64, now);
+            context.upload = end_offset - body.len() as u64..end_offset;
             let request = Request::new(context, body.into());
             attempt.round.idle_timeout = request.idle_timeout;
             attempt.round.add_request(&request);
@@ -129,13 +131,29 @@ impl Lookup {
             return Ok(self.restart_above_floor());
         };
         let phase = Phase::AwaitingAnswers { round_id };
-        match self.choose_action(&self.attempts[index], now)? {
+        let action = match self.choose_action(&self.attempts[index], now)? {
+            Action::WaitUntil(time) => self.check_silence(index, time, now),
+            action => action,
+        };
+        match action {
             Action::WaitUntil(time) => Ok((phase, Some(Step::WaitUntil(time.min(now + STALL_CHECK_INTERVAL))))),
             Action::Send(members) => {
                 self.send_queries(index, members, now);
                 Ok((phase, None))
             }
             Action::End => Ok((self.end_attempt(index, now)?, None)),
+        }
+    }
+
+    /// Returns the action for an attempt that would otherwise wait until `wake_time`.
+    fn check_silence(&mut self, attempt_index: usize, wake_time: Duration, now: Duration) -> Action {
+        let (Attempt { plan, round, silence_check, .. }, mut heads) = (&mut self.attempts[attempt_index], Vec::new());
+        let action = (plan.get_quorum())
+            .and_then(|_| silence_check.choose_action(round, &mut self.session.lock(), &mut heads, &mut self.rng, now));
+        self.outbox.extend(heads);
+        match action {
+            Some(Action::WaitUntil(time)) => Action::WaitUntil(time.min(wake_time)),
+            action => action.unwrap_or(Action::WaitUntil(wake_time)),
         }
     }
 

@@ -16,7 +16,6 @@ mod query_prefix;
 mod relays;
 mod request_status;
 mod retries;
-mod uplink;
 
 pub use early_masks::PreparedQuery;
 pub(super) use exchange::RelayEvent;

@@ -14,7 +14,7 @@ use tpir_table::{Hash, MatrixId};
 use super::keys::KeyCache;
 use super::offer::Offer;
 use super::request_status::RequestStatus;
-use super::uplink::Uplink;
+use crate::sans_io::uplink::Uplink;
 
 /// The least time between two probes of a relay that does not reply.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use super::{Interruption, RelayedFetch};
 use crate::sans_io::lookup::RowRequirements;
 use crate::sans_io::relayed::relays::{Download, FailureCause, PROBE_INTERVAL, Relay, Relays};
 use crate::sans_io::relayed::request_status::{RequestOutcome, RequestStatus};
-use crate::sans_io::relayed::uplink::Uplink;
+use crate::sans_io::uplink::Uplink;
 
 /// The relay is probed after [`PROBE_ROUND_TRIP_COUNT`] round trips within these limits, and another after twice as long.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(150);

@@ -1,11 +1,11 @@
 //! An upper estimate of the queries that still wait in the client's own uplink.
 //!
-//! No driver can observe an upload, and a relay replies to nothing that waits behind one. The session therefore counts the
+//! No driver can observe an upload, and a server replies to nothing that waits behind one. The session therefore counts the
 //! bytes that it sends, and drains them at a rate that its link has proved. Only sizes and times enter, and none depends on a key.
 
 use std::time::Duration;
 
-use crate::sans_io::request::MIN_UPLOAD_BYTES_PER_SECOND;
+use super::request::MIN_UPLOAD_BYTES_PER_SECOND;
 
 /// TCP delivers at least one segment in each round trip.
 const MIN_BYTES_PER_ROUND_TRIP: f64 = 1024.0;
