@@ -30,8 +30,16 @@ pub(crate) fn convert_to_js(value: &impl Serialize) -> Result<JsValue, JsValue> 
     Ok(value.serialize(&serializer)?)
 }
 
+/// Saturates at 584 years. The standard library's exact conversion would add to the size of the module.
+pub(crate) fn convert_to_duration(milliseconds: f64) -> Duration {
+    Duration::from_nanos((milliseconds * 1e6).round() as u64)
+}
+
 pub(crate) fn parse_milliseconds(milliseconds: f64) -> Result<Duration, JsError> {
-    Ok(Duration::try_from_secs_f64(milliseconds / 1000.0)?)
+    let is_valid = (0.0..f64::INFINITY).contains(&milliseconds);
+    is_valid
+        .then(|| convert_to_duration(milliseconds))
+        .ok_or_else(|| JsError::new("a time must be finite and not negative"))
 }
 
 pub(crate) fn convert_to_milliseconds(duration: Duration) -> f64 {

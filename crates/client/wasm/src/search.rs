@@ -1,7 +1,5 @@
 //! Bindings of [`sans_io::TitleSearch`].
 
-use std::time::Duration;
-
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 use tpir_client::SearchError;
@@ -9,7 +7,7 @@ use tpir_client::sans_io;
 use tpir_search::measure_round_delay;
 use wasm_bindgen::prelude::*;
 
-use crate::conversion::{Refusal, convert_to_js, parse_row};
+use crate::conversion::{Refusal, convert_to_duration, convert_to_js, parse_row};
 
 #[wasm_bindgen(typescript_custom_section)]
 const RANKING_TYPE: &str = r#"
@@ -51,7 +49,7 @@ extern "C" {
 
 #[wasm_bindgen(js_name = measureRoundDelayMs)]
 pub fn measure_round_delay_ms() -> u32 {
-    measure_round_delay(|| Duration::from_secs_f64(get_time_ms() / 1000.0)).as_millis() as u32
+    measure_round_delay(|| convert_to_duration(get_time_ms())).as_millis() as u32
 }
 
 #[wasm_bindgen]

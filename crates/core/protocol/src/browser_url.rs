@@ -1,6 +1,5 @@
 //! Validation of `browser_urls` and `relay_urls`.
 
-use std::collections::HashMap;
 use std::net::Ipv4Addr;
 
 use tpir_pir::OperatorId;
@@ -24,14 +23,16 @@ pub enum BrowserUrlError {
 
 /// Checks that every URL is valid, and that no two operators share a host other than a loopback one.
 pub fn validate_browser_urls(operators: &[OperatorDescriptor]) -> Result<(), BrowserUrlError> {
-    let mut operators_by_host = HashMap::new();
+    // A hash map would add to the size of the browser's module.
+    let mut hosts = Vec::<(String, OperatorId)>::new();
     for operator in operators {
         for url in &operator.browser_urls {
             let host = parse_host(url).ok_or_else(|| BrowserUrlError::Malformed(url.clone()))?;
-            let first = *operators_by_host.entry(host.clone()).or_insert(operator.id);
+            let first = hosts.iter().find(|(other, _)| *other == host).map_or(operator.id, |&(_, id)| id);
             if first != operator.id && !is_loopback_host(&host) {
                 return Err(BrowserUrlError::SharedHost { host, first, second: operator.id });
             }
+            hosts.push((host, operator.id));
         }
     }
     Ok(())

@@ -17,7 +17,7 @@ const MAX_METADATA_BYTES: usize = (MAX_ROW_COUNT as usize + 2 * MAX_BLOB_BYTES) 
 /// A request fails after this long without a byte of its reply, unless its upload may take longer.
 pub(super) const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A driver cannot observe the progress of an upload, so a round gets the time that it needs at 100 kbit/s.
-pub(super) const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 12_500.0;
+pub(super) const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 12_500;
 
 /// One HTTP `POST`. The driver runs it to completion or to a timeout, even after the lookup has ended, and then
 /// passes `context` to [`super::Session::handle_reply`]. It has no `Debug`, because `body` may hold a share.
@@ -81,7 +81,7 @@ pub(super) enum Reply {
 impl Request {
     pub(crate) fn compute_idle_timeout(body_bytes: usize) -> Duration {
         MIN_IDLE_TIMEOUT
-            .max(Duration::from_secs_f64((OPERATOR_COUNT * body_bytes) as f64 / MIN_UPLOAD_BYTES_PER_SECOND))
+            .max(Duration::from_micros((OPERATOR_COUNT * body_bytes) as u64 * 1_000_000 / MIN_UPLOAD_BYTES_PER_SECOND))
     }
 
     pub(super) fn new(context: RequestContext, body: Bytes) -> Self {

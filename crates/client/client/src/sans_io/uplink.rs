@@ -29,7 +29,7 @@ pub(super) struct Uplink {
 impl Default for Uplink {
     fn default() -> Self {
         let (measured_at, sent_bytes, idle_at, sample) = Default::default();
-        Self { bytes_per_second: MIN_UPLOAD_BYTES_PER_SECOND, measured_at, sent_bytes, idle_at, sample }
+        Self { bytes_per_second: MIN_UPLOAD_BYTES_PER_SECOND as f64, measured_at, sent_bytes, idle_at, sample }
     }
 }
 
@@ -65,7 +65,7 @@ impl Uplink {
         self.sample = (self.sample.0.min(sent_at), self.sample.1 + byte_count);
         let bytes_per_second = compute_rate(self.sample.1 as f64, now.saturating_sub(self.sample.0))
             .max(compute_rate(MIN_BYTES_PER_ROUND_TRIP, latency))
-            .max(MIN_UPLOAD_BYTES_PER_SECOND);
+            .max(MIN_UPLOAD_BYTES_PER_SECOND as f64);
         if bytes_per_second >= self.bytes_per_second || now >= self.measured_at + MAX_RATE_AGE {
             (self.bytes_per_second, self.measured_at) = (bytes_per_second, now);
         }
