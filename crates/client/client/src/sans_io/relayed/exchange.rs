@@ -37,6 +37,8 @@ pub struct RelayExchange {
     session: Session,
     relay_index: usize,
     purpose: Purpose,
+    /// The offset in the session's uplink at which the request ends.
+    end_offset: u64,
     /// Of this request's own reply, and of the connection if the driver can observe that.
     progress: [Progress; 2],
     status: RequestStatus,
@@ -53,7 +55,7 @@ pub(super) type ReplySlot = Arc<Mutex<Option<QueryResult>>>;
 
 enum Purpose {
     Download(Download),
-    Query { attempt_id: u64, members: OperatorSet, answer_bytes: usize, trust_revision: u32, end_offset: u64 },
+    Query { attempt_id: u64, members: OperatorSet, answer_bytes: usize, trust_revision: u32 },
 }
 
 /// A reply that the session has processed.
@@ -104,7 +106,7 @@ impl RelayExchange {
         if let Download::View(_) = download {
             relay.latest_view_request = Some(exchange.get_status());
         }
-        exchange
+        Self { end_offset: relays.uplink.get_sent_bytes(), ..exchange }
     }
 
     /// `trust_revision` is the one at which the keys of `query` were verified.
@@ -125,8 +127,8 @@ impl RelayExchange {
             max_reply_bytes: answer_bytes + MAX_VIEW_BYTES,
             body: Some(body.into()),
         };
-        let purpose = Purpose::Query { attempt_id, members, answer_bytes, trust_revision, end_offset };
-        Self::new(request, session, relay_index, purpose, timeout, now)
+        let purpose = Purpose::Query { attempt_id, members, answer_bytes, trust_revision };
+        Self { end_offset, ..Self::new(request, session, relay_index, purpose, timeout, now) }
     }
 
     fn new(
@@ -143,6 +145,7 @@ impl RelayExchange {
             session: session.clone(),
             relay_index,
             purpose,
+            end_offset: 0,
             progress: [Progress::new(now), Progress::new(now)],
             timeout,
             is_rate_limited: false,
@@ -238,9 +241,9 @@ impl RelayExchange {
             Purpose::Download(download) => {
                 (body.is_some_and(|body| self.process_download(relays, download, body, now)), RelayEvent::Stored)
             }
-            Purpose::Query { attempt_id, members, answer_bytes, end_offset, .. } => {
+            Purpose::Query { attempt_id, members, answer_bytes, .. } => {
                 let result = body.and_then(|body| self.process_query_reply(relays, &body, members, answer_bytes, now));
-                relays.uplink.record_end(end_offset, now);
+                relays.uplink.record_end(self.end_offset, now);
                 let is_valid = result.is_some();
                 let result =
                     result.unwrap_or(if self.is_rate_limited { QueryResult::Overloaded } else { QueryResult::NoReply });
@@ -283,6 +286,10 @@ impl RelayExchange {
             Download::View(_) => decode(&body).is_ok_and(|reply| {
                 relays.insert_view(self.relay_index, reply, self.status.sent_at, now);
                 relays.record_reply(self.relay_index, 0, self.status.sent_at, now);
+                // Another relay's connection has its own share of the link.
+                if relays.current_index == Some(self.relay_index) {
+                    relays.uplink.record_probe(self.end_offset, self.status.sent_at, now);
+                }
                 true
             }),
         }

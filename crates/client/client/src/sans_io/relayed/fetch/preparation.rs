@@ -33,8 +33,7 @@ const MIN_VIEW_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_VIEW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that keeps making lookups has the view included in a reply this often.
 const VIEW_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-/// No query is sent while earlier ones may occupy the uplink for longer. An interleaved upload takes up to twice as long, which
-/// must stay below a request's idle timeout.
+/// No query is sent while earlier ones may occupy the uplink for longer. It is well below a request's idle timeout.
 const MAX_UPLINK_QUEUE_TIME: Duration = Duration::from_secs(3);
 
 enum Preparation {
@@ -96,19 +95,21 @@ impl RelayedFetch {
     /// Keeps a burst of queries in the client, where no timer runs, instead of in its uplink, where they would look like silence.
     fn await_uplink(
         &mut self,
-        relays: &Relays,
+        relays: &mut Relays,
         relay_index: usize,
         requirements: &RowRequirements,
         now: Duration,
     ) -> Result<(), Interruption> {
         let max_queue_time = MAX_UPLINK_QUEUE_TIME.min(compute_min_relay_time(requirements.timeout));
         // An operation that has moved would wait for its own abandoned query.
-        if relays.uplink.get_idle_time() <= now + max_queue_time || self.move_count > 0 {
+        if self.move_count > 0 || !relays.uplink.check_fullness(max_queue_time, now) {
             return Ok(());
         }
         self.queued_at = Some(now);
         if relays.relays[relay_index].has_failed_since(self.progress.selected_at) {
             self.relay_index = None;
+        } else {
+            self.probe_relay(relays, relay_index, requirements, now);
         }
         // The reply to another operation's query causes no event for this one.
         Err(Interruption::WaitUntil(requirements.recheck_time))

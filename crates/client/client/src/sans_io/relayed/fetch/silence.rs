@@ -123,7 +123,9 @@ impl RelayedFetch {
             }
             return Interruption::RelayFailed(FailureCause::Silent);
         }
-        if now >= probes_at {
+        // A prompt reply shows that the uplink has no such queue, which would otherwise delay the timers of a later silence.
+        let seems_queued = shared_time > MIN_PROBE_DELAY && relays.uplink.get_idle_time() > now + MIN_PROBE_DELAY;
+        if now >= probes_at || seems_queued {
             self.probe_relay(relays, relay_index, requirements, now);
         }
         // After a refusal, further connections would add to the overload, until another relay has failed by its silence.
