@@ -28,6 +28,8 @@ enum Stage {
 pub(super) struct SilenceCheck {
     stage: Stage,
     stage_started_at: Duration,
+    /// Until then, a head may be queued behind the client's own uploads.
+    uploaded_at: Duration,
     /// Earlier replies say nothing about the endpoints' present state.
     min_reply_time: Duration,
 }
@@ -47,8 +49,12 @@ impl SilenceCheck {
         }
         let operators = &session.operators;
         let head_timeout = STALL_MARGIN.max(operators.estimate_head_latency()? * STALL_LATENCY_FACTOR);
+        // Queries that are sent into a longer silence do not count, or a busy client would never probe.
+        if now < round.started_at() + MIN_STALL_TIMEOUT / 4 * 3 {
+            self.uploaded_at = session.uplink.get_idle_time();
+        }
         let due_at = match self.stage {
-            Stage::AwaitingAnswers => round.started_at() + MIN_STALL_TIMEOUT.max(head_timeout),
+            Stage::AwaitingAnswers => self.uploaded_at.max(round.started_at() + MIN_STALL_TIMEOUT.max(head_timeout)),
             Stage::AwaitingOtherHeads => now,
             _ => self.stage_started_at + head_timeout,
         };
@@ -56,10 +62,6 @@ impl SilenceCheck {
             return Some(Action::WaitUntil(due_at));
         }
         if self.stage == Stage::AwaitingAnswers {
-            // A head would be queued behind the client's own uploads.
-            if session.uplink.get_idle_time() > now + head_timeout / 2 {
-                return Some(Action::WaitUntil(now + head_timeout));
-            }
             self.min_reply_time = now - head_timeout;
         }
         let get_endpoint = |operator| round.get_member(operator).map_or("", |member| member.get_endpoint());

@@ -241,7 +241,7 @@ fn create_connected_client(round_trip: Duration) -> (TestClient<'static>, usize)
 fn concurrent_uploads_on_a_slow_link_cause_no_second_query() {
     const LOOKUP_COUNT: u32 = 100;
     // The last uploads take longer than the timeout of 30 s.
-    let cases = [(100, 2, 0), (100, 8, 0), (20, 8, 20), (100, 25, 20), (600, 25, 0), (100, 45, 0)];
+    let cases = [(100, 2, 0), (100, 8, 0), (20, 20, 20), (100, 20, 70), (600, 20, 0), (100, 45, 0)];
     for (round_trip_ms, upload_seconds, interval_ms) in cases {
         let interval = Duration::from_millis(interval_ms);
         let (mut client, query_bytes) = create_connected_client(Duration::from_millis(round_trip_ms));
@@ -269,6 +269,22 @@ fn a_burst_on_a_fast_distant_link_needs_few_round_trips() {
     let results = create_connected_client(round_trip).0.run_concurrent_lookups(200, Duration::ZERO);
     let latency = results.into_iter().map(Result::unwrap).max().unwrap();
     assert!(latency < round_trip * 4, "{latency:?}");
+}
+
+/// Their answers show nothing of the uplink's rate for most of a short timeout's sixth.
+#[test]
+fn slow_operators_neither_throttle_a_new_busy_client_nor_send_it_direct_when_its_relay_pauses() {
+    let (pause_time, mut first_index, mut query_count) = (START_TIME + SECOND * 3, None, 0);
+    let mut client = TestClient::with_relays(&Model::new(), (2, true), |request, response| {
+        query_count += u64::from(request.body.is_some());
+        let delay = Duration::from_millis(if request.body.is_some() { 300 + query_count * 7919 % 700 } else { 33 });
+        let is_first = *first_index.get_or_insert(get_relay_index(request)) == get_relay_index(request);
+        if is_first && request.time >= pause_time { Response::SILENCE } else { response.with_delay(delay) }
+    });
+    client.reader.timeout = SECOND * 5;
+    let latencies = Vec::from_iter(client.run_concurrent_lookups(400, SECOND / 100).into_iter().map(Result::unwrap));
+    assert!(latencies[..150].iter().all(|&latency| latency < SECOND * 3 / 2), "{latencies:?}");
+    assert!(client.direct_requests.is_empty());
 }
 
 #[test]
