@@ -1,7 +1,9 @@
-//! An overload whose queue is outside the servers, so that their advice and refusals wait in it too.
+//! Replies that wait in a queue outside the servers, so that their advice and refusals wait in it too.
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
 use tpir_protocol::advice::Advice;
 
@@ -52,4 +54,24 @@ fn two_operators_cause_no_refusal_while_every_reply_is_late() {
         let completions = create_simulation(seed, queue_delay, 2).run_lookups(200, SECOND / 25);
         assert!(completions.iter().all(|completion| completion.result.is_ok()), "{queue_delay:?}");
     }
+}
+
+/// Returns the longest latency while two operators restart, if requests take `median_delay` plus or minus half of it.
+fn measure_restart_latency(median_delay: Duration) -> Duration {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut simulation = Simulation::new(1, move |request: &SentRequest| {
+        let delay = rng.random_range(median_delay / 2..median_delay * 3 / 2);
+        let is_down = request.operator.index() < 2 && (6..9).contains(&(request.time + delay - START_TIME).as_secs());
+        if is_down { Response::CONNECTION_REFUSED } else { respond_honestly(request) }.with_delay(delay)
+    });
+    let completions = simulation.run_poisson_lookups(&[(50.0, 10.0)], Reader::Cold);
+    assert!(completions.iter().all(|completion| completion.result.is_ok()));
+    completions.iter().map(|completion| completion.latency).max().unwrap()
+}
+
+/// Asserts a known issue. The latency is a number of consecutive requests, and no fixed timer adds to it.
+#[test]
+fn a_restart_of_two_operators_still_takes_over_five_seconds_if_every_request_takes_most_of_one() {
+    let [short_latency, long_latency] = [30, 700].map(|delay| measure_restart_latency(Duration::from_millis(delay)));
+    assert!(short_latency < SECOND / 3 && long_latency > SECOND * 5, "{short_latency:?}, {long_latency:?}");
 }
