@@ -26,8 +26,26 @@ backlog. `docs/relay.md` states the rules that replaced them (F1074 to F1078, F1
 
 No frame has changed. A relay of 0.4.0 counts a full share once, so a scan server's hard limit counts shares and not their cost.
 
+## Measurements
+
+Single runs on eight cores of a shared host, with the scripts in `reproductions/relays/`: 100,000 x 1 KB, the portable kernel, a quota of a quarter core for each operator, and a tenth
+of the lookups from new readers. Without stolen time the peak was 850 to 880 lookups a second. Runs with over 20% stolen show little, since the capacity then halves for seconds.
+
+| Case | Relays | Stolen | Result |
+|---|---|---|---|
+| Three times the peak, before redirections stopped in an overload | 2 | 0% | Goodput 99% of the peak. Refusals: p50 114 ms, p99 734 ms, at most 1,057 ms. No timeout, and normal 2 s later |
+| Two operators pause, die, or keep a quarter of their speed, at 425 a second | 2 | 0.4% | No refusal. 1.03, 1.03 and 1.10 attempts for each lookup |
+| The same at 191 a second | 24 | 44% | No refusal after the pause or the deaths. 1,438 of 8,333 refused with slow operators |
+| Readers on two of the relays, at 58% of the peak | 24 | 28% | No refusal |
+| One relay's links carry 4 Mbit/s | 2 | 36% | No refusal at either relay |
+| Three times the direct path's peak | Dead | 44% | Goodput 58% of the peak. Refusals took at most 626 ms |
+| 1,500 offered, with the first version of the queue; with the controller | 2 | 28%; 31% | 3,589 of 14,980 answered; 2,854 of 14,854 |
+
+The harness passed the relayed seeds 142 and 141 with 1% and 8% stolen. With about 50% stolen it failed seeds 142 and 150, and the previous code failed seed 142 too.
+
 ## Wrong guesses
 
 - We expected a late or silent member to justify another quorum at any load. With 30% of the CPU time stolen, such repetitions and resends added up to 35% to the operators' work in one run, just when
   they were full. A lookup now stays for its first second unless five other operators have credit.
+- In an overload, a fifth of the lookups were first redirected, because some operators had credit for a moment. That added 100 ms steps to their refusals, so an overload now redirects nothing.
 - The first rule for a congested link had no probe. An operator that had dropped 32 queries would have stayed unused until its link closed after 30 s.
