@@ -209,3 +209,16 @@ In the first run, four operators had a scan variant during the rows of paused op
 busy vCPUs. Creating the whole table had taken 274 s on that host.
 
 **A mistake.** The first attempt at the long run had its start 30 s ahead, and the command reached the hosts just too late. Nobody checked, and they idled for eleven minutes, which was 100 core-hours.
+
+## The third run
+
+This section's first three paragraphs were written before it.
+
+**The question.** With dozens of relays on a real network, did the fixes to credit, retries and failover remove the refusals and the tail at 1 s? One host cannot answer it: 15,000 lookups a second need
+about 250 busy cores, and the credit of 28 scan servers is divided among 36 relays only at that rate. The targets are 15,000 a second for ten minutes without a refusal on 32 vCPUs for each operator, and no
+refusal at 12,000 when two operators or a relay pause. p99 must be at most 250 ms, or within 200 ms of the control's if that misses too.
+
+**The size** is that of the second run with a fourth scan host for each operator: 113 hosts and 576 cores, for at most 500 core-hours. Fewer relays or generators were saturated by their tunnels before.
+
+**The rules.** The control runs first. Release 0.4.0 then runs on the same hosts, for 30 s at 15,000 and with two paused operators, because the fourth host alone might remove the refusals. The new build then
+opens that release's data. Every run and every generator is reported, and no host is replaced after its latency is known. If a scan host lacks GFNI, the table is 1M x 1 KB.

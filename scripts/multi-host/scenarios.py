@@ -138,6 +138,12 @@ SCENARIOS = {
         targets.check_other_relays,
         plan_outage(lambda topology: topology.list_nodes("relay")[:1]),
     ),
+    "relay-pauses": Scenario(
+        "One relay pauses",
+        20,
+        targets.check_other_relays,
+        plan_outage(lambda topology: topology.list_nodes("relay")[:1], True),
+    ),
     "rolling-restart": Scenario("Every node restarts", 120, targets.check_other_relays, plan_rolling_restart),
     "scan-start": Scenario(
         "A scan server of every operator is killed and started", 20, targets.check_scan_start, plan_scan_start
