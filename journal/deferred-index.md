@@ -30,13 +30,7 @@ The command only starts the relayout and waits for `searchable_version`. Killing
 
 ## A large release of changed records
 
-Only additions are deferred, so the index never lists a former record. A release of 400,000 changed records needs two additions, and no other design:
-
-- A page also carries the keys of the lists in which the former text has postings. The leader removes those when it indexes the key, and so does a deletion or a new title meanwhile, which
-  needs an index from key to page in the leader's memory. The history is not needed.
-- The importer defers changed texts from the same share of the table as new titles.
-
-The policy, the relayout at the end, `searchable_version` and the flag for incomplete searches stay as they are.
+Its removals are made at once and only its insertions are deferred, so the index never lists a former record (`large-release.md`). A load whose requests wait for the leader is awaited from 200 records in 10 s.
 
 ## An index of an earlier revision
 

@@ -33,6 +33,20 @@ phase. Each build ran once, the old one as a release build and the new one as a 
 The comparison took 11 s before and 5 s after. **On these five cores the release is no faster:** 104 s against about 100. It rewrites half as many bytes, which is what the pacer limits on a
 large host, and ends with a fresh index instead of one whose full lists have lost their best postings. Adding 20,000 records took 76 s, of which the relayout had 45.
 
+## At full size
+
+One run of commit ba1d3cec on 32 idle vCPUs **without GFNI**, where 240 lookups a second keep 23 cores scanning, with 8.3 single edits a second. **The goal is missed:** it was stopped after 331 s with
+157,289 of 400,000 records written, which extrapolates to 13 minutes before the relayout.
+
+| | Comparing | Writing |
+|---|---|---|
+| Duration, s; rewritten rows, MB | 30; 35 | 301; 1,606, or 10 KB a record |
+| CPU s: leader; followers; mirrors; importer | 72; 10; 20; 44 | 984; 158; 391; 19 |
+| CPU s: scan servers; relays; idle; stolen | 640; 35; 96; 0 | 6,831; 360; 355; 13 |
+
+The mean share was 98%, and the pacer was at a sixth of its rate. The leader used three cores, for under two requests a second. Single edits had a p99 of 0.47 s. Lookups had
+a p99 of 420 ms against 307 before the import, and none was refused or wrong. The rows widened by 11%.
+
 ## The records' matrix
 
 `crates/owner/placement/examples/release_cost.rs` with 200,000 is a scale model whose rows hold as many records as those of the full table. It is deterministic. The
