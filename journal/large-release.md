@@ -30,8 +30,8 @@ phase. Each build ran once, the old one as a release build and the new one as a 
 | The sequencer's trials; its large versions, s | 66; 20 | 46; 14 | |
 | p99 of single edits, s | 0.28 | 0.26, with the relayout | |
 
-The comparison took 11 s before and 5 s after. **On these five cores the release is no faster:** 104 s against about 100. It rewrites half as many bytes, which is what the pacer limits on a
-large host, and ends with a fresh index instead of one whose full lists have lost their best postings. Adding 20,000 records took 76 s, of which the relayout had 45.
+The comparison took 11 s before and 5 s after. **On these five cores the release is no faster:** 104 s against about 100. It rewrites half as many bytes,
+and ends with a fresh index instead of one whose full lists have lost their best postings. Adding 20,000 records took 76 s, of which the relayout had 45.
 
 ## At full size
 
@@ -96,11 +96,15 @@ It compressed every large value on one thread to find the largest, which was 85%
 On cores that had lost a third of their time, the release fell from 500 to 25 records a second. Once it was below 200, the leader indexed the backlog in place, which kept it below 200, and the gaps
 between its requests let an automatic relayout start. Large additions had the same trap. Both now wait while a deferring import's requests are open.
 
+Planning deferring requests without a trial (the commit "Plan requests that defer the index without a trial") removes a serial stage, but moves the removals into the sequencer. With 8,000 of 40,000 records,
+one run each, writing took 31 s against 24, and single edits had a p50 of 0.63 s against 0.11 and a p99 of 1.63 s against 0.71. That run lost 13 CPU seconds to stealing and shared its cores with tests, so it refutes
+nothing for a large host. I reverted the commit because it showed no gain. It passes the tests, and is the first thing to try at full size.
+
 With even five lookups a second on those cores, the share stayed at 10% in both builds, rightly: most queries took over 100 ms.
 
 ## What stands in the way
 
-- A trial takes three times as long as its version, and the two alternate. On five cores it shares the bulk pool with the compression of later requests, and so gets one request into its 200 ms.
-- The pacer's 32 MB/s. The removals from the index are rewritten rows too.
+- A trial takes three times as long as its version, and the two alternate. That is the likely limit at full size, where these stages were not timed. On five cores it shares the bulk pool with the compression of later requests, and so gets one request into its 200 ms.
+- Then the pacer's 32 MB/s, at which the release's 4 GB take 130 s.
 - Changed titles, deletions, the revert of a release, and any import while an operator is down are still indexed in place.
 - An automatic relayout that starts during the comparison finishes its build before it notices the release and fails.

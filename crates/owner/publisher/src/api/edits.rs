@@ -32,8 +32,6 @@ use crate::session::{Change, ConditionalEdit, EditAction, Put, Request, RequestC
 
 /// A request with more bytes of titles and keywords is queued behind single edits.
 const MAX_INTERACTIVE_TITLE_BYTES: usize = 4 << 10;
-/// Even the removals of a larger request's former postings would delay single edits.
-const MAX_UNTRIED_OPERATION_COUNT: usize = 500;
 
 pub async fn apply_edits(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, convert_edits).await
@@ -140,19 +138,12 @@ fn convert_credential(request: CredentialRequest) -> Result<Request, ErrorReply>
     Ok(Request::new(Change::Edits(actions.into_iter().map(create_edit).collect())))
 }
 
-/// Also sets [`Request::needs_trial`].
-fn compress_records(request: &mut Request, view: &View) -> anyhow::Result<()> {
-    let Change::Edits(edits) = &mut request.change else { return Ok(()) };
-    let compress_edit = |edit: &mut ConditionalEdit| {
-        if let EditAction::Put(put) = &mut edit.action {
-            put.compress_record(view)?;
-        }
-        edit.defers_insertions(view)
-    };
-    let deferrals: Vec<bool> =
-        edits.par_iter_mut().with_min_len(16).map(compress_edit).collect::<anyhow::Result<_>>()?;
-    request.needs_trial = deferrals.len() > MAX_UNTRIED_OPERATION_COUNT || deferrals.contains(&false);
-    Ok(())
+fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
+    let Change::Edits(edits) = change else { return Ok(()) };
+    edits.par_iter_mut().with_min_len(16).try_for_each(|edit| match &mut edit.action {
+        EditAction::Put(put) => put.compress_record(view),
+        EditAction::Declare { .. } | EditAction::Delete(_) => Ok(()),
+    })
 }
 
 /// Compresses the records of `request`, on threads that single edits do not use if it is a bulk request. The task
@@ -163,7 +154,7 @@ pub async fn compress_request<P: Send + 'static>(
     permit: P,
 ) -> Result<(Request, P), ErrorReply> {
     let (store, class) = (caller.state.replica.table.store.clone(), request.get_class());
-    let compress = move || compress_records(&mut request, &store.get_view()?).map(|()| (request, permit));
+    let compress = move || compress_records(&mut request.change, &store.get_view()?).map(|()| (request, permit));
     match class {
         RequestClass::Interactive => run_blocking(compress).await,
         RequestClass::Bulk => run_in_bulk_pool(compress).await.map_err(create_unavailable_error),

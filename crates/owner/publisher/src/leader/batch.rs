@@ -47,8 +47,6 @@ const MAX_PENDING_INDEX_CHANGE_COUNT: usize = 256;
 const MAX_METADATA_BYTES: u32 = 2 << 10;
 /// A version takes no more requests of a class after this time, since bytes do not measure the cost of placement.
 const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
-/// The same for bulk requests without a trial, since single edits wait meanwhile.
-const MAX_UNTRIED_PLANNING_TIME: Duration = Duration::from_millis(100);
 
 pub struct BatchParameters {
     pub version: u64,
@@ -149,7 +147,6 @@ pub fn build_batch(
 ) -> Result<Batch> {
     let (base, queue) = (PlanningBase::load(table, session, head)?, &session.queue);
     let rows = RowCache::new(&base.view);
-    let untried_budget = bulk.get_untried_budget();
     let PreparedBulk { requests: mut bulk_requests, index_cache, .. } = bulk;
     let mut builder = BatchBuilder::new(&base, &rows, settings, version)?;
 
@@ -158,15 +155,9 @@ pub fn build_batch(
         let (limit, request_count) = match class {
             // Later arrivals wait for the next version, so that planning ends under any load.
             RequestClass::Interactive => (Some(PlanningLimit::new(interactive_budget)), queue.count_requests(class)),
-            RequestClass::Bulk => {
-                let create_limit = |budget| PlanningLimit {
-                    max_changed_bytes: builder.plan.count_changed_bytes() + budget,
-                    deadline: Instant::now() + MAX_UNTRIED_PLANNING_TIME,
-                };
-                (untried_budget.map(create_limit), bulk_requests.len())
-            }
+            RequestClass::Bulk => (None, bulk_requests.len()),
         };
-        builder.plan.index_cache = (class == RequestClass::Bulk && untried_budget.is_none()).then_some(&index_cache);
+        builder.plan.index_cache = (class == RequestClass::Bulk).then_some(&index_cache);
         let pop_request = || match class {
             RequestClass::Interactive => queue.pop_front(class),
             RequestClass::Bulk => bulk_requests.pop_front().map(|queued| queue.replace_with_retry(queued)),

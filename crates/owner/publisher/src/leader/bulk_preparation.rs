@@ -35,13 +35,6 @@ pub struct PreparedBulk {
     trial_count: usize,
 }
 
-impl PreparedBulk {
-    /// Returns the budget of requests that no trial has limited yet.
-    pub fn get_untried_budget(&self) -> Option<usize> {
-        (self.trial_count == 0).then_some(self.budget)
-    }
-}
-
 pub struct Trial {
     bulk: PreparedBulk,
     head: Position,
@@ -66,21 +59,6 @@ impl BulkPreparation {
 
     pub fn is_running(&self) -> bool {
         self.trial.is_some()
-    }
-
-    /// Takes the first queued bulk requests while they need no trial. Returns `None` if there are none.
-    pub fn take_untried(&self, budget: usize) -> Option<PreparedBulk> {
-        let (queue, mut requests) = (&self.session.queue, VecDeque::new());
-        for queued in
-            std::iter::from_fn(|| queue.pop_front(RequestClass::Bulk)).take(queue.count_requests(RequestClass::Bulk))
-        {
-            if queued.request.needs_trial {
-                queue.push_front(queued);
-                break;
-            }
-            requests.push_back(queued);
-        }
-        (!requests.is_empty()).then(|| PreparedBulk { requests, budget, ..PreparedBulk::default() })
     }
 
     /// Takes the queued bulk requests. Those that exceed `budget` return to the queue when the trial ends.

@@ -1,5 +1,5 @@
 //! The leader's loop. It commits one version at a time, so each is planned on its committed predecessor. Bulk requests
-//! with much index work reach it only after [`super::bulk_preparation`], during which it keeps committing single edits.
+//! reach it only after [`super::bulk_preparation`], during which it keeps committing single edits.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -127,7 +127,7 @@ impl Sequencer<'_> {
         if is_new_group {
             wait_for_complete_marks(self.replica).await;
         }
-        let (mut unacknowledged_versions, mut has_published_untried) = (VecDeque::new(), false);
+        let mut unacknowledged_versions = VecDeque::new();
         loop {
             if unacknowledged_versions.len() == MAX_UNACKNOWLEDGED_VERSION_COUNT
                 && let Some(oldest_version) = unacknowledged_versions.pop_front()
@@ -139,7 +139,6 @@ impl Sequencer<'_> {
             self.replica.metrics.bulk_share_percent.set(bulk_share.get_percent().into());
             let version = self.head.version + 1;
             let is_preparing = self.preparation.is_running();
-            let follows_untried = std::mem::take(&mut has_published_untried);
             tokio::select! {
                 biased;
                 Some(pause) = pauses.recv() => {
@@ -153,15 +152,11 @@ impl Sequencer<'_> {
                     }
                 }
                 [interactive_budget, bulk_budget] = wait_for_requests(&self.session.queue, &self.pacer, is_preparing) => {
-                    // Single edits that have waited for one bulk version do not wait for the planning of another.
-                    let admits_bulk = bulk_budget > 0 && !(follows_untried && interactive_budget > 0);
-                    let untried = admits_bulk.then(|| self.preparation.take_untried(bulk_budget)).flatten();
-                    has_published_untried = untried.is_some();
-                    if admits_bulk && !has_published_untried {
+                    if bulk_budget > 0 {
                         self.preparation.start(bulk_budget, self.head).await?;
                     }
-                    if interactive_budget > 0 || has_published_untried {
-                        self.publish_requests(untried.unwrap_or_default()).await?;
+                    if interactive_budget > 0 {
+                        self.publish_requests(PreparedBulk::default()).await?;
                     }
                 }
             }

@@ -62,14 +62,6 @@ impl ConditionalEdit {
         conditions.collect()
     }
 
-    /// Returns whether this is a put that defers the index, and that adds a record to `view` or keeps a record's title and
-    /// hints. Call it after [`Put::compress_record`]. Blocks.
-    pub fn defers_insertions(&self, view: &View) -> Result<bool> {
-        let (true, EditAction::Put(Put { record, .. })) = (self.defer_index, &self.action) else { return Ok(false) };
-        let old_record = view.read_record(MatrixId::Records, &record.key)?;
-        Ok(old_record.is_none_or(|old| (&old.title, &old.hints) == (&record.title, &record.hints)))
-    }
-
     pub fn get_key(&self) -> &[u8] {
         match &self.action {
             EditAction::Put(put) => &put.record.key,

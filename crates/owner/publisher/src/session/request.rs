@@ -33,8 +33,6 @@ pub struct Request {
     pub is_partly_applied: bool,
     /// Indexing its titles and keywords takes as long as a bulk request.
     pub has_long_titles: bool,
-    /// False if the request defers nearly all of its index work, so that a trial would only repeat its planning.
-    pub needs_trial: bool,
 }
 
 #[derive(Clone)]
@@ -90,7 +88,6 @@ impl Request {
             rejection: None,
             is_partly_applied: false,
             has_long_titles: false,
-            needs_trial: true,
         }
     }
 
