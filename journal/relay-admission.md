@@ -35,13 +35,17 @@ of the lookups from new readers. Without stolen time the peak was 850 to 880 loo
 |---|---|---|---|
 | Three times the peak, before redirections stopped in an overload | 2 | 0% | Goodput 99% of the peak. Refusals: p50 114 ms, p99 734 ms, at most 1,057 ms. No timeout, and normal 2 s later |
 | Two operators pause, die, or keep a quarter of their speed, at 425 a second | 2 | 0.4% | No refusal. 1.03, 1.03 and 1.10 attempts for each lookup |
-| The same at 191 a second | 24 | 44% | No refusal after the pause or the deaths. 1,438 of 8,333 refused with slow operators |
+| The same at 361 a second | 24 | 2.5% | No refusal after the pause or the deaths. 659 of 15,411 refused with slow operators, and 1.56 attempts for each lookup (F1320). Two runs with 26% and 44% stolen refused 11% and 17% |
+| Three times the peak | 24 | 22% | Goodput above the peak that was measured just before. Refusals: p99 905 ms, at most 1,205 ms. No timeout, and normal 2 s later |
 | Readers on two of the relays, at 58% of the peak | 24 | 28% | No refusal |
 | One relay's links carry 4 Mbit/s | 2 | 36% | No refusal at either relay |
 | Three times the direct path's peak | Dead | 44% | Goodput 58% of the peak. Refusals took at most 626 ms |
 | 1,500 offered, with the first version of the queue; with the controller | 2 | 28%; 31% | 3,589 of 14,980 answered; 2,854 of 14,854 |
 
-The harness passed the relayed seeds 142 and 141 with 1% and 8% stolen. With about 50% stolen it failed seeds 142 and 150, and the previous code failed seed 142 too.
+The harness passed the relayed seeds 142 and 141 with 1% and 8% stolen. Seed 150 passed with 26%. With about 50% stolen it failed seeds 142 and 150, and the previous code failed seed 142 too.
+
+The cause of F1320 is not proved. The least grant of 8 gives 24 links more than a slow operator's total, and no link reaches the 32 queries from which its delay counts. Each relay
+therefore finds the slowness only through late members, whose lookups are repeated. The next thing to try is a least grant of 1, and redirecting the lookups that name an avoided operator.
 
 ## Wrong guesses
 

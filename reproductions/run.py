@@ -35,7 +35,7 @@ SLOW_PATTERNS = ("checkers/", "F324", "F521", "F641", "K27")
 TIMING_PATTERNS = ("F1005", "K18", "K24", "F723", "F812", "F1075", "F1076", "F1152")
 TIMING_CORES_PER_JOB = 8
 # These run last, alone on every core.
-WHOLE_HOST_PATTERNS = ("K25", "K120", "F1074", "F1077", "F1078", "F1081")
+WHOLE_HOST_PATTERNS = ("K25", "K120", "F1074", "F1077", "F1078", "F1081", "F1320")
 # These runs of the checkers allow refusals and set no limit on latency, so a busy host does not change their verdicts.
 CI_CHECKER_RUNS = (
     "checkers/random_faults.py 1 45 --crash-points",

@@ -1,4 +1,4 @@
-"""Two operators that pause, die or slow down make the relays refuse lookups that the other five can serve (K120, F1077).
+"""Two operators that pause, die or slow down make the relays refuse lookups that the other five can serve (F1077, F1320).
 
 Promise: B5 and C13: lookups succeed while five operators are below capacity. Y19: two operators cannot make a relay shed.
 
