@@ -156,7 +156,8 @@ impl Operator {
             }
             let is_undesirable = state.is_undesirable(now);
             let is_lagging = newest_version < context.version;
-            Some(((state.is_silent(), is_lagging, rank, is_undesirable), state.describe_load(context.matrix), link))
+            let load = state.describe_load(split_address(&link.address).ok()?.0, context.matrix);
+            Some(((state.is_silent(), is_lagging, rank, is_undesirable), load, link))
         });
         let mut candidates = Vec::from_iter(candidates);
         if candidates.is_empty() && failure == Shortage::Lookup && !self.has_credit(now) {
@@ -164,7 +165,7 @@ impl Operator {
         }
         let best_order = candidates.iter().map(|&(order, ..)| order).min().ok_or(failure)?;
         candidates.retain(|&(order, ..)| order == best_order);
-        let index = draw_replica(candidates.iter().map(|&(_, load, _)| load)).ok_or(failure)?;
+        let index = draw_replica(&Vec::from_iter(candidates.iter().map(|&(_, load, _)| load))).ok_or(failure)?;
         Ok(candidates[index].2.clone())
     }
 

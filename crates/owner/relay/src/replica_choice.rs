@@ -1,8 +1,8 @@
 //! Chooses among the replicas of one operator that are equally able to answer a query.
 //!
-//! A replica reads its whole matrix for however few queries it has, so a second one that is not needed doubles the operator's
-//! memory traffic and shortens no pass. All relays therefore fill the replicas in the same order. `journal/relay-routing.md` has
-//! the measurements.
+//! A replica reads its whole matrix for however few queries it has, so on one host a second one that is not needed doubles the
+//! memory traffic and shortens no pass. All relays therefore fill each host's replicas in the same order. Separate hosts all get
+//! queries, because smaller batches then shorten the passes. `journal/relay-routing.md` has the measurements.
 
 use std::time::Duration;
 
@@ -12,28 +12,37 @@ const FULL_BACKLOG_PERCENT: u32 = 15;
 const MAX_CONCENTRATED_LATENCY: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy)]
-pub(crate) struct ReplicaLoad {
+pub(crate) struct ReplicaLoad<'a> {
+    /// The replica's address without its port.
+    pub host: &'a str,
     pub latency: Duration,
     pub backlog_percent: u8,
     /// Every shard takes part in each query, so concentrating would only overload one server's network.
     pub is_sharded: bool,
 }
 
-/// Returns an index into `replicas`, which are in the order of their addresses. Among as many of the first ones as their total
-/// backlog needs, it draws with a weight that falls with the square of the latency.
-pub(crate) fn draw_replica(replicas: impl Iterator<Item = ReplicaLoad> + Clone) -> Option<usize> {
-    let total_percent: u32 = replicas.clone().map(|replica| u32::from(replica.backlog_percent)).sum();
+/// Returns an index into `replicas`, which are in the order of their addresses. Among each host's needed replicas, it draws with
+/// a weight that falls with the square of the latency.
+pub(crate) fn draw_replica(replicas: &[ReplicaLoad]) -> Option<usize> {
+    let are_needed = replicas.chunk_by(|left, right| left.host == right.host).flat_map(mark_needed_replicas);
+    let needed = replicas.iter().enumerate().zip(are_needed).filter(|&(_, is_needed)| is_needed);
+    // The least of exponential draws belongs to each replica with a probability in proportion to its rate.
+    let draws = needed
+        .map(|((index, replica), _)| (index, -rand::random::<f64>().ln() * replica.latency.as_secs_f64().powi(2)));
+    draws.min_by(|(_, left), (_, right)| left.total_cmp(right)).map(|(index, _)| index)
+}
+
+/// Yields `true` for as many of one host's first `replicas` as their total backlog needs, and `false` for the others.
+fn mark_needed_replicas(replicas: &[ReplicaLoad]) -> impl Iterator<Item = bool> {
+    let total_percent: u32 = replicas.iter().map(|replica| u32::from(replica.backlog_percent)).sum();
     let mut capacity_percent = 0;
-    let needed = replicas.take_while(|replica| {
+    replicas.iter().map(move |replica| {
         let is_needed = capacity_percent <= total_percent;
         if !replica.is_sharded && replica.latency <= MAX_CONCENTRATED_LATENCY {
             capacity_percent += FULL_BACKLOG_PERCENT;
         }
         is_needed
-    });
-    // The least of exponential draws belongs to each replica with a probability in proportion to its rate.
-    let draws = needed.map(|replica| -rand::random::<f64>().ln() * replica.latency.as_secs_f64().powi(2));
-    draws.enumerate().min_by(|(_, left), (_, right)| left.total_cmp(right)).map(|(index, _)| index)
+    })
 }
 
 #[cfg(test)]
@@ -41,6 +50,18 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    fn list_drawn_indices(replicas: &[ReplicaLoad]) -> BTreeSet<usize> {
+        (0..500).filter_map(|_| draw_replica(replicas)).collect()
+    }
+
+    #[test]
+    fn every_host_gets_queries_and_fills_its_own_replicas_in_order() {
+        let replicas = [("a", 0), ("a", 0), ("b", 0), ("c", 20), ("c", 0), ("c", 0)].map(|(host, backlog_percent)| {
+            ReplicaLoad { host, latency: Duration::from_millis(50), backlog_percent, is_sharded: false }
+        });
+        assert_eq!(list_drawn_indices(&replicas), BTreeSet::from([0, 2, 3, 4]));
+    }
 
     #[test]
     fn replicas_join_in_order_when_the_earlier_ones_are_full_slow_or_sharded() {
@@ -52,11 +73,12 @@ mod tests {
             ([60, 50, 50], [0, 0, 0], true, 3),
         ] {
             let replicas = latencies_ms.into_iter().zip(backlogs).map(|(latency_ms, backlog_percent)| ReplicaLoad {
+                host: "a",
                 latency: Duration::from_millis(latency_ms),
                 backlog_percent,
                 is_sharded,
             });
-            let chosen = BTreeSet::from_iter((0..500).filter_map(|_| draw_replica(replicas.clone())));
+            let chosen = list_drawn_indices(&Vec::from_iter(replicas));
             assert_eq!(chosen, BTreeSet::from_iter(0..expected_count), "{latencies_ms:?} {backlogs:?}");
         }
     }

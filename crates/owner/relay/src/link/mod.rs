@@ -255,9 +255,9 @@ impl LinkState {
         Some(self.status.range.as_ref()?.oldest_version..=self.get_newest_version()?)
     }
 
-    pub fn describe_load(&self, matrix: MatrixId) -> ReplicaLoad {
+    pub fn describe_load<'a>(&self, host: &'a str, matrix: MatrixId) -> ReplicaLoad<'a> {
         let (latency, backlog_percent) = (self.latencies[matrix].get_mean(), self.backlog_percent);
-        ReplicaLoad { latency, backlog_percent, is_sharded: self.status.is_sharded }
+        ReplicaLoad { host, latency, backlog_percent, is_sharded: self.status.is_sharded }
     }
 
     /// Returns whether an answer that is still to come will show if the query that was sent at `sent_at` has stalled.
