@@ -539,3 +539,46 @@ Every relayed seed that had failed passed with K151's fix alone, some with a fif
 Direct seeds 2 and 9 are [F1275](bugs/F1275-slow-direct-lookups-on-starved-host.md). The failures of 6a434e1b were [F1274](bugs/F1274-paused-relays-exceed-short-timeout.md), which the new rules for relays had caused.
 
 Not run: direct seed 18, every seed that had not failed before, all but two seeds on the final client, the overload harness and the random checkers' campaign.
+
+### Beside the fixes to credit
+
+The same settings. For an hour the host took 40 to 60% of the CPU time, while compilers and other clusters filled its other cores. We then stopped starting schedules above 15% stolen, and later stopped the queue. These are all runs, in order.
+
+| Build | Path and seed | Result | Stolen |
+|---|---|---|---|
+| a8604e37 | direct 2 | Passed | 13.1% |
+| a8604e37 | direct 9 | Passed | 8.8% |
+| a8604e37 | direct 18 | Passed | 22.0% |
+| a8604e37 | relayed 142 | Passed | 14.0% |
+| a8604e37 | relayed 6 | **Failed** | 38.5% |
+| a8604e37 | relayed 8 | **Failed** | 50.5% |
+| a8604e37 | relayed 18 | **Failed** | 39.1% |
+| a8604e37 | relayed 20 | **Failed** | 49.4% |
+| a8604e37 | relayed 27 | Invalid: we deleted its data directories during the run | 16.5% |
+| a8604e37 | relayed 6 | **Failed** | 49.2% |
+| a8604e37 | relayed 8 | **Failed** | 55.8% |
+| a8604e37 | relayed 27 | **Failed** | 59.2% |
+| a8604e37 | relayed 18 | **Failed** | 52.5% |
+| a8604e37 with the first change to the client | relayed 141 | **Failed** | 49.7% |
+| a8604e37 with the first change to the client | relayed 150 | **Failed** | 57.4% |
+| a8604e37 with the first change to the client | relayed 142 | **Failed** | 48.7% |
+| a8604e37 | relayed 20 | Passed | 6.0% |
+| A draft of 2325e080 | relayed 141 | **Failed** | 40.7% |
+| A draft of 2325e080 | relayed 150 | **Failed** | 56.6% |
+| A draft of 2325e080 | relayed 142 | **Failed** | 44.4% |
+| A draft of 2325e080 | direct 2 | Passed | 50.2% |
+| 2325e080 | relayed 141 | Passed | 7.8% |
+| 2325e080 | relayed 150 | Passed | 2.3% |
+| 2325e080 | relayed 142 | Passed | 8.0% |
+| 483c720a | direct 5 | Passed | 7.6% |
+| 483c720a | relayed 6 | Passed | 8.0% |
+| 483c720a | direct 46 | **Failed** | 5.9% |
+| 483c720a | relayed 8 | Passed | 12.0% |
+| 483c720a | relayed 52 | Passed | 9.5% |
+| 483c720a | direct 9 | Passed | 2.4% |
+| 483c720a | relayed 18 | Passed | 1.5% |
+| 483c720a | relayed 27 | Passed | 8.4% |
+
+No run had a wrong, stale, backward or lost result. Every valid relayed run with over 38% stolen failed, by timeouts or slow answers, and every one with at most 14% passed. Each seed that failed thus has passed since, but only seed 20 with the same build,
+and no run was repeated under a CPU quota. The lost CPU time is therefore the likely cause and not a proved one. With half of its eight cores, a schedule's load exceeds the capacity, and lookups then time out where they should be refused quickly.
+Direct seed 46 is [F1390](bugs/F1390-goodput-of-28-servers-on-one-core.md). The other seeds, the overload harness and the random checkers did not run.

@@ -47,6 +47,22 @@ One run of commit ba1d3cec on 32 idle vCPUs **without GFNI**, where 240 lookups 
 The mean share was 98%, and the pacer was at a sixth of its rate. The leader used three cores, for under two requests a second. Single edits had a p99 of 0.47 s. Lookups had
 a p99 of 420 ms against 307 before the import, and none was refused or wrong. The rows widened by 11%.
 
+### With five lookups a second
+
+The same kind of host, which is then about 45% idle, with under 1% stolen. One run each, with 8.3 single edits a second. No lookup was refused or wrong, and the two finished runs found 20 of 20 sampled records.
+
+| Seconds | Release, 25de7955 | Release without trials, a56c888e | A tenth added, 25de7955 |
+|---|---|---|---|
+| Comparing; writing; the relayout | 20; 273; 160 | 21; 254; stopped after 266 | 17; 85; 158 |
+| **Until searchable** | **452** | Over 540 | **259** |
+| The throttle's mean share while writing | 57% | 49% | 100% |
+| Trials; planning of large versions; of single edits | 150; 92; 114 | 4; 142; 108 | 13; 18; 49 |
+| CPU time of the leader; of the mirrors | 2,761; 1,115 | 2,954; 1,372 | 1,195; 733 |
+| p99 and maximum of single edits | 0.52, 2.45 | 0.48, 0.96 | 0.36, 1.73 |
+
+The release misses five minutes even without a load, and the addition meets them only without one. Dropping the trials gains 7% of the writing, so it stays reverted; its longer relayout was not examined.
+The throttle halves the share at five lookups a second, because a lone pass without GFNI is already near its limit. No host with GFNI was free for these runs.
+
 ## The records' matrix
 
 `crates/owner/placement/examples/release_cost.rs` with 200,000 is a scale model whose rows hold as many records as those of the full table. It is deterministic. The
@@ -98,13 +114,13 @@ between its requests let an automatic relayout start. Large additions had the sa
 
 Planning deferring requests without a trial (the commit "Plan requests that defer the index without a trial") removes a serial stage, but moves the removals into the sequencer. With 8,000 of 40,000 records,
 one run each, writing took 31 s against 24, and single edits had a p50 of 0.63 s against 0.11 and a p99 of 1.63 s against 0.71. That run lost 13 CPU seconds to stealing and shared its cores with tests, so it refutes
-nothing for a large host. I reverted the commit because it showed no gain. It passes the tests, and is the first thing to try at full size.
+nothing for a large host. I reverted the commit because it showed no gain. It passes the tests, and gained little at full size.
 
 With even five lookups a second on those cores, the share stayed at 10% in both builds, rightly: most queries took over 100 ms.
 
 ## What stands in the way
 
-- A trial takes three times as long as its version, and the two alternate. That is the likely limit at full size, where these stages were not timed. On five cores it shares the bulk pool with the compression of later requests, and so gets one request into its 200 ms.
+- A trial takes three times as long as its version, and the two alternate. At full size the sequencer was busy for 409 of the 452 s, and a third of that went to single edits. On five cores it shares the bulk pool with the compression of later requests, and so gets one request into its 200 ms.
 - Then the pacer's 32 MB/s, at which the release's 4 GB take 130 s.
 - Changed titles, deletions, the revert of a release, and any import while an operator is down are still indexed in place.
 - An automatic relayout that starts during the comparison finishes its build before it notices the release and fails.

@@ -210,6 +210,50 @@ busy vCPUs. Creating the whole table had taken 274 s on that host.
 
 **A mistake.** The first attempt at the long run had its start 30 s ahead, and the command reached the hosts just too late. Nobody checked, and they idled for eleven minutes, which was 100 core-hours.
 
+## Figures of release 0.4.0
+
+The size file then had three hosts for each operator.
+
+The table has 2M text records of 4 KB, and every lookup is by a new browser through a relay, with stalls, for one of 20,000 keys. [`scripts/multi-host`](../docs/multi-host.md) ran the load with the size
+`production-tunnel.toml` on Zen 4 hosts with `avx512-gfni`, at commit 7faba1b9. Each operator had three hosts of 8 vCPUs, and there were 36 relays and 46 generators of 4. The only option that is not the default is the relays'
+`max_connections = 4000`. The network is a user-space tunnel that uses the hosts' own cores, and the guests' `guest_halt_poll_ns` was 1 ms. Other tenants took 0.3 to 1.3 vCPUs of a host on average, and up to 4.6.
+Release 0.3.1 did not run on these hosts.
+
+**15,000 lookups/s miss p99 <= 250 ms, and so does every other rate on these hosts.** The control without a scan misses it too. The figures include all generators,
+because the [exclusion rule](../docs/multi-host.md#generators) removes a third to a half of them. The [journal](where-time-goes.md) says where the time goes.
+
+Rows with † are from an earlier run, whose nodes had several builds from dbe56016 to d0c05dfe, with 35 generators and `max_connections = 8000`.
+
+| Load | Lookups/s | p50 / p99 ms | Refused; timed out |
+|---|---|---|---|
+| 10 minutes, with 9.2 million checked answers | 15,000 | 330 / a refusal | 1.6%; 2 |
+| 25 s, three times. The first had 35 generators | 12,000 | 210 / 2,250, 215 / 1,450, 175 / 1,450 | 140, 0, 81; 0 |
+| The control, for 20 s with 35 generators | 15,000 | 55 / 1,350 | 0; 0 |
+| 40 s on 20 of the relays, which is 80 vCPUs † | 15,000 | 345 / a refusal | 7,577; 1 |
+| The highest stage of 8 s with under 0.1% refused: all hosts; a third of the replicas and relays † | 13,200; 4,000 | p99 1,650; 700 | |
+
+15,000 a second is the capacity of these scan hosts. Of the long run's refusals, 84% came in its last 85 s, when other tenants took 1.0 vCPUs of a scan host instead of 0.7. tpir used 18.0 vCPUs for each operator and 28 for
+all relays. With the tunnel, their hosts used 19.7 and 63. `tpir plan --network-per-core 100` implies 16.8 and 57 busy ones without a failure. That option's value was fitted to the earlier run.
+
+Five operators saturate near 11,500 lookups/s here, so the failures ran at 8,000. Without a failure, p50 is then 120 to 180 ms, and a second's p99 is 260 ms to over a second.
+
+| Event, for 10 to 20 s unless stated | p50 / p99 ms | Refused | Notes |
+|---|---|---|---|
+| Each server pauses for 2 s, 2% of the time, for 100 s † | 145 / 850 | 0 | |
+| One host of every operator is silent; loses power † | 180 / 750; 270 / 800 | 0; 0 | The event's worst second had a p99 of 1,200; 1,250 ms |
+| Two operators are killed † | 175 / 650 | 9 | p50 was back within 2 s |
+| Two operators pause | 165 / a refusal | 2,616 | All were in the first second or before it, and p50 was back within 2 s |
+| Two operators lie in every answer †; in 1% | 160 / 600; 160 / 1,000 | 0; 0 | p50 was back within 2 s |
+| A relay dies | 150 / 700 | 0 | |
+| Every node restarts, in 90 s † | 125 / 335 | 0 | At 6,200/s, since eight generators failed to start |
+| The first 200 s of a release of 20% of the records † | 150 / 550 | 50 | The release had not ended after ten minutes |
+| The first 8 minutes of an import that adds 10% | 155 / 700 | 0 | It was far from its end, so the relayout did not run |
+| A scan server of every operator is killed and started | 150 / 750 | 0 | Ready after 2 s beside the mirror, and 9 to 15 s through the tunnel |
+| Every relay dies | 375 / a refusal | 21,154 | The direct path saturated after 8 s. Refusals took 7.8 s at p99, and 93 lookups timed out. Readers returned within 5 s |
+| From 16 to 14,400/s, on the third whose peak is 4,000 † | | The excess | 3,200/s were answered, and refusals took 850 ms at p99 |
+
+No lookup timed out in the other rows. The same surge on all hosts overloaded the generators, and has no result.
+
 ## The third run
 
 This section's first three paragraphs were written before it.
@@ -222,3 +266,31 @@ refusal at 12,000 when two operators or a relay pause. p99 must be at most 250 m
 
 **The rules.** The control runs first. Release 0.4.0 then runs on the same hosts, for 30 s at 15,000 and with two paused operators, because the fourth host alone might remove the refusals. The new build then
 opens that release's data. Every run and every generator is reported, and no host is replaced after its latency is known. If a scan host lacks GFNI, the table is 1M x 1 KB.
+
+### Results
+
+Every host was Zen 5 with GFNI, and the run took 350 core-hours. No answer was wrong in 15.8 million. The new build opened the data of 0.4.0 after all nodes had been killed. These are all runs, in order, with all generators.
+
+| Build | Scenario | Lookups/s | p50 / p99 ms | Refused; timed out | Mean stolen vCPUs of a scan host |
+|---|---|---|---|---|---|
+| 0.4.0 | `control` | 15,000 | 30 / 650 | 0; 0 | 0.4 |
+| 0.4.0 | `steady`, 50 s | 15,000 | 135 / 550 | 0; 0 | 0.6 |
+| 0.4.0 | `operators-paused` | 12,000 | 125 / 455 | 3; 0 | 0.5 |
+| 2325e080 | `steady`, 50 s | 15,000 | 155 / 650 | 0; 0 | 0.9 |
+| 2325e080 | `operators-paused` | 12,000 | 155 / 750 | 0; 0 | 0.5 |
+| 2325e080 | `relay-pauses` | 12,000 | 145 / 550 | 0; 0 | 0.8 |
+| 2325e080 | `steady`, 85 s, with the scan's niceness switched every 10 s | 15,000 | 155 / 950 | 0; 0 | 0.8 |
+| 2325e080 | `operators-paused` | 15,000 | 155 / 650 | 0; 0 | 0.5 |
+| 2325e080 | `relays-dead` | 8,000 | 255 / 6,000 | 0; 19 | 0.9 |
+| Relays of 483c720a | `steady`, 50 s | 15,000 | 120 / 600 | 0; 0 | 1.1 |
+| Relays of 483c720a | `steady`, 620 s | 15,000 | 110 / 600 | 0; 0 | 0.5 |
+| | `control` | 15,000 | 25 / 240 | 0; 0 | 0.5 |
+
+**The refusals are gone, but this run cannot credit the fixes.** Release 0.4.0 refused only 3 lookups on these hosts, which are faster and more numerous than those of the second run. Neither build was near its capacity.
+
+**The tail is not gone.** p99 was within 200 ms of the first control, and 360 ms above the second, so that target is missed. In 90 of the 620 seconds it was a second or more. The exclusion rule again removed 6 to 44 generators, so every formal verdict is inconclusive.
+
+**Build 2325e080 had a higher median than 0.4.0,** by 20 to 30 ms in both pairs, and we did not find out why. It was not the scan's priority: switching the niceness between 0 and 5 within a run did not move p50. That run showed that half of the
+scan hosts were nearly idle, and [using them all](relay-routing.md#replicas-on-separate-hosts) gained 35 ms. The failures were not repeated with that change.
+
+With every relay dead, the direct path served all 8,000 a second, but a typical lookup spent 870 ms on its connections. The generators were then 80% busy or stolen, and we did not separate their delay from the servers'.

@@ -34,6 +34,19 @@ which stretched the one busy replica's pass from 37 to 74 ms.
 
 We did not concentrate on five of the seven operators. It would save up to two sevenths of the fixed cost, but each of the five would need 40% more cores.
 
+## Replicas on separate hosts
+
+Filling replicas in order was chosen on one host, and is wrong on several. At 15,000 lookups a second, two of each operator's four hosts had over 90% of its queries in most cases, and up to 17% of their scans took
+over 100 ms. The others still ran passes for a few queries. The relay now fills in order only the replicas whose addresses have the same host.
+
+| 2M x 4 KB on the same 113 hosts | In order, two runs | All hosts, one run |
+|---|---|---|
+| p50 of lookups, ms | 155, 155 | 120 |
+| Mean query of a typical lookup, ms | 100, 103 | 68 |
+| vCPUs of an operator | 11.9, 12.0 | 11.8 |
+
+Replicas on one machine with different addresses, such as pods, now all get queries. Several hosts behind one address are still filled in order.
+
 ## Shedding
 
 On twelve cores, whose capacity was about 4,200 a second, with 4,500 offered:

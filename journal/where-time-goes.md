@@ -1,5 +1,39 @@
 # Where the time goes at the national peak
 
+## With the fixes to credit and routing
+
+Ten minutes at 15,000 new browsers a second, on 2M x 4 KB of text with stalls and edits. The relays ran 483c720a and the other nodes 2325e080, which differ only in the relay. Each operator had four Zen 5 hosts of 8 vCPUs, and there were 36 relays and
+46 generators of 4. [The third run](multi-host-run.md#the-third-run) has the other runs, and [one-host-peak.md](one-host-peak.md) the same question for one host.
+
+| ms | Limit | Typical | Around p90 | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Start delay at the generator | 0 | 2 | 2 | 5 |
+| Connection, view and sealing | 10 | 24 | 46 | 332 |
+| Query, through the relay and five operators | 10; 18 with a stall | 60 | 104 | 241 |
+| Decoding, a fixed deadline | 21 | 22 | 22 | 25 |
+| **Whole lookup** | **41; 49** | **p50 110** | 155 to 220 | **p99 600** |
+| Of the query, a reader's at the relay | | 40% within 50 | 91% within 100 | 99.85% within 250 |
+| Of that, one operator's scan | 7 | 97.5% within 50 | | 99.9% within 100 |
+
+The phases are means over the 34 generators that the exclusion rule keeps, whose p99 was 405 ms. The limit is counted as below, with Zen 5's doubled issue rate, so an operator needs 4.3 cores. It used 11.7 vCPUs,
+because the pacer spends idle cores on passes of 40 ms. The typical lookup is 2.7 times its limit, and was five times.
+
+| Mean vCPUs of one host | tpir, with its system calls | Other, mostly the tunnel | Stolen | Idle |
+|---|--:|--:|--:|--:|
+| Scan host, of 8 | 2.9 | 0.5 | 0.5 | 4.1 |
+| Relay, of 4 | 0.6 | 1.0 | 0.5 | 1.9 |
+| Generator, of 4 | 1.1 | 0.5 | 0.4 | 2.0 |
+
+**The machines now mostly wait, and the typical lookup waits for a paced pass.** The slowest 1% lose most of their time before the query, between the generator and the relay. The relay that lost 1.1 vCPUs had 2.2% of its queries over 200 ms, against 0.1% at most others.
+
+| Obstacle | Measurement | What would lift it |
+|---|---|---|
+| Other tenants and the tunnel | The control without a scan had a p99 of 650 and 240 ms | Dedicated cores and a hardware interface. Only such a run can show whether tpir meets 250 ms |
+| A slow relay keeps its share of new readers | The slowest 1% spend 332 ms before their query | A load balancer that routes by latency |
+| The target pass of 40 ms | 97.5% of the scans take 25 to 50 ms on hosts that are half idle | A lower `max_backlog_ms`, which also lowers the credit. Not tried here |
+
+## Release 0.4.0
+
 One run of ten minutes at commit d0c05dfe: new browsers, 2M x 4 KB of text, stalls and edits. Each operator had three Zen 4 hosts of 8 vCPUs with `avx512-gfni`, and there
 were 36 relays and 35 generators of 4 vCPUs. 15,000 lookups a second were offered until three generators ran out of file descriptors, and the relays answered 14,080 on average.
 Its scan servers had an older build than its relays, and its generators read 20,000 keys. `multi-host-run.md` has the other runs, including a later one of a single build. `phone-latency.md` has the same table for a phone.
@@ -37,7 +71,7 @@ the same hosts, p50 was 120 to 180 ms.
 lookups. 26 of the 32 generators had a p99 of 1,000 to 1,100 ms, which matches the second for which a reader waits for a silent relay. The other six had up to 3,750 ms.
 Which hosts are slow changes within minutes. Slow scan hosts mattered less, since the relays gave them about half as many queries.
 
-## What stands in the way
+### What stood in the way
 
 | Obstacle | Measurement | What would lift it |
 |---|---|---|

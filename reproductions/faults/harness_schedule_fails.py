@@ -1,6 +1,6 @@
-"""B5, C19 (F812): one episode of the fault campaign misses its limits.
+"""B5, C19 (F812, F1390): one episode of the fault campaign misses its limits.
 
-Usage: harness_schedule_fails.py overload | false-advice | many-liars.
+Usage: harness_schedule_fails.py overload | sharded-overload | false-advice | many-liars.
 Needs release builds and eight idle cores (`--cores-per-job 8`).
 With `--control`, only the publishers of the same cluster have faults.
 """
@@ -14,6 +14,7 @@ from fixture.scenario import IS_CONTROL, TPIR, TPIR_HARNESS, Verdict, require_co
 # The arguments of `tpir-harness run`, and a part of the line that shows the bug.
 EPISODES = {
     "overload": (["--seeds", "5", "--scenarios", "overload"], "the goodput collapsed"),
+    "sharded-overload": (["--seeds", "46", "--duration", "10"], "the goodput collapsed"),
     "false-advice": (["--seeds", "48", "--duration", "1"], "answers exceeded the latency limit"),
     "many-liars": (["--seeds", "101"], "answers exceeded the latency limit"),
 }
